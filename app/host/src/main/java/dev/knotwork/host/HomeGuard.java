@@ -168,20 +168,23 @@ public final class HomeGuard implements Inputs.Handler {
     }
 
     private void checkNamed(Path base, String name, boolean mayBeFolder) {
-        pathOf(name).map(given -> work.relativize(base.resolve(given).normalize())).ifPresent(path -> {
-            Home.Kind kind = home.kindOf(path).orElse(null);
-            if (kind != null && !kind.isFolder()) {
-                requireKnown(path, Use.ASK);
-            } else if (kind != null && mayBeFolder && !path.toString().isEmpty()) {
-                requireKnown(path, Use.ASK);
-                // A listing of one that was uploaded in part is noticed at the end.
-                if (kind.holdsMore() && settled.contains(path)) {
-                    fail(
-                            "gives a process the folder " + path,
-                            "Its files were not uploaded. Submit with `--input " + path + "`, or move them away.");
-                }
-            }
-        });
+        pathOf(name)
+                .map(given -> work.relativize(base.resolve(given).normalize()))
+                .ifPresent(path -> {
+                    Home.Kind kind = home.kindOf(path).orElse(null);
+                    if (kind != null && !kind.isFolder()) {
+                        requireKnown(path, Use.ASK);
+                    } else if (kind != null && mayBeFolder && !path.toString().isEmpty()) {
+                        requireKnown(path, Use.ASK);
+                        // A listing of one that was uploaded in part is noticed at the end.
+                        if (kind.holdsMore() && settled.contains(path)) {
+                            fail(
+                                    "gives a process the folder " + path,
+                                    "Its files were not uploaded. Submit with `--input " + path
+                                            + "`, or move them away.");
+                        }
+                    }
+                });
     }
 
     private void checkVariable(@Nullable Object name) {

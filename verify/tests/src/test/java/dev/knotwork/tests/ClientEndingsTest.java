@@ -56,7 +56,8 @@ class ClientEndingsTest extends OnSharedCluster {
                     model.map("Main.dropped", trades())
                 """;
         try (Command java = Snippets.clientAlone(cluster, program);
-                Command python = Command.start(environment, "python3", "-B", "-c", script, program.jar(), Jvm.command())) {
+                Command python =
+                        Command.start(environment, "python3", "-B", "-c", script, program.jar(), Jvm.command())) {
             await().atMost(Command.LIMIT).until(() -> (java.outSoFar() + python.outSoFar()).equals("100\n100\n"));
             cluster.knotwork("drop", "Main.dropped").await().output();
 

@@ -24,7 +24,12 @@ class DoorProcessesTest extends OnSharedCluster {
                 """);
 
         Command.Result result = Command.start(
-                        cluster.environment(), "env", "MARKET=stressed", Jvm.commandNamed("run"), program.jar(), dir.resolve("fixing.sh"))
+                        cluster.environment(),
+                        "env",
+                        "MARKET=stressed",
+                        Jvm.commandNamed("run"),
+                        program.jar(),
+                        dir.resolve("fixing.sh"))
                 .await();
 
         assertThat(result.out()).isEqualTo("in stressed\n");
@@ -41,7 +46,10 @@ class DoorProcessesTest extends OnSharedCluster {
                 public static void main(String[] args) { System.out.print(books(args[0])); }
                 """);
 
-        assertThat(cluster.knotwork("run", program.jar(), dir.resolve("mount")).await().err()).contains("the missing file");
+        assertThat(cluster.knotwork("run", program.jar(), dir.resolve("mount"))
+                        .await()
+                        .err())
+                .contains("the missing file");
         Files.createDirectories(dir.resolve("mount/rates"));
         assertThat(cluster.run(program, dir.resolve("mount"))).isEqualTo("1");
     }

@@ -142,7 +142,15 @@ class SubmittedFolderTest extends OnSharedCluster {
     @CsvSource({"variable", "mapped", "echo", "function"})
     void aVariableThatOnlyTheSubmitterHasEndsTheRunThatReadsIt(String how) throws Exception {
         Command.Result submitted = Command.start(
-                        cluster.environment(), "env", "-C", dir, "SHOCK=25", Jvm.commandNamed("submit"), "app.jar", how, "SHOCK")
+                        cluster.environment(),
+                        "env",
+                        "-C",
+                        dir,
+                        "SHOCK=25",
+                        Jvm.commandNamed("submit"),
+                        "app.jar",
+                        how,
+                        "SHOCK")
                 .await();
 
         Command.Result result = fetch(submitted);
@@ -153,9 +161,19 @@ class SubmittedFolderTest extends OnSharedCluster {
 
     @Test
     void aNameThatIsNoTextForTheSubmitterIsStillKnownToHaveStayed() throws Exception {
-        Command.start(Map.of(), "env", "-C", dir, "sh", "-c", "echo 3 >$(printf 'Z\\303\\274rich.csv')").await().output();
+        Command.start(Map.of(), "env", "-C", dir, "sh", "-c", "echo 3 >$(printf 'Z\\303\\274rich.csv')")
+                .await()
+                .output();
         Command.Result submitted = Command.start(
-                        cluster.environment(), "env", "-C", dir, "LC_ALL=C", Jvm.commandNamed("submit"), "app.jar", "zurich", "x")
+                        cluster.environment(),
+                        "env",
+                        "-C",
+                        dir,
+                        "LC_ALL=C",
+                        Jvm.commandNamed("submit"),
+                        "app.jar",
+                        "zurich",
+                        "x")
                 .await();
 
         assertThat(fetch(submitted).err()).contains("rich.csv. That is in the submitter's folder");
@@ -163,7 +181,8 @@ class SubmittedFolderTest extends OnSharedCluster {
 
     @Test
     void aFileThatIsWrittenAgainAlikeGetsItsNewTime() throws Exception {
-        Path stamp = Files.writeString(Files.createDirectories(dir.resolve("got")).resolve("stamp"), "9");
+        Path stamp =
+                Files.writeString(Files.createDirectories(dir.resolve("got")).resolve("stamp"), "9");
         Files.setLastModifiedTime(stamp, FileTime.fromMillis(0));
 
         fetch(submit("app.jar", "write", "stamp")).output();

@@ -147,9 +147,11 @@ final class InputFiles {
         for (String ending : List.of("-wal", "-journal", ".wal")) {
             Path log = database.resolveSibling(database.getFileName() + ending);
             if (log.toFile().length() > 0 && !listing.has(log)) {
-                throw new KnotworkException(UserText.printable(folder.relativize(log) + " may have the latest changes to "
-                        + database.getFileName() + ", and would not be uploaded. Close the database first, or submit with `--input "
-                        + folder.relativize(log) + "`."));
+                throw new KnotworkException(
+                        UserText.printable(folder.relativize(log) + " may have the latest changes to "
+                                + database.getFileName()
+                                + ", and would not be uploaded. Close the database first, or submit with `--input "
+                                + folder.relativize(log) + "`."));
             }
         }
     }

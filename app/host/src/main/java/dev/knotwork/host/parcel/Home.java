@@ -22,7 +22,7 @@ public record Home(
         Map<String, Kind> leftBehind,
         List<String> classPath,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Kind> besideProgram,
- @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> variables) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> variables) {
     /** It tells of no difference. */
     public static final Home UNKNOWN = new Home();
 
@@ -61,7 +61,12 @@ public record Home(
     private static String nameOf(Path path) {
         return FileListing.isText(path)
                 ? path.toString()
-                : Path.of("/").resolve(path).toUri().getPath().replaceFirst("/$", "").substring(path.isAbsolute() ? 0 : 1);
+                : Path.of("/")
+                        .resolve(path)
+                        .toUri()
+                        .getPath()
+                        .replaceFirst("/$", "")
+                        .substring(path.isAbsolute() ? 0 : 1);
     }
 
     /** It is empty for what was uploaded whole, and for what the submitter does not have. */

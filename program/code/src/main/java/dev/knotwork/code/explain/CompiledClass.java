@@ -1,8 +1,8 @@
 package dev.knotwork.code.explain;
 
-import dev.knotwork.code.reach.VisibleChanges;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.inputs.VisibleReadings;
+import dev.knotwork.code.reach.VisibleChanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,8 +1,6 @@
 package dev.knotwork.code.explain;
 
-import dev.knotwork.code.reach.VisibleChanges;
 import dev.knotwork.code.classfile.Symbol;
-import dev.knotwork.code.reach.VisibleChanges.Change;
 import dev.knotwork.code.explain.Walk.Visit;
 import dev.knotwork.code.inputs.Outside;
 import dev.knotwork.code.inputs.Party;
@@ -11,6 +9,7 @@ import dev.knotwork.code.inputs.VisibleReadings;
 import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.OwnCalls;
+import dev.knotwork.code.reach.VisibleChanges.Change;
 import dev.knotwork.code.statics.StaticReads;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 /** What a process reads is not seen, but the names in its command and in its scripts are. */
 public final class CommandText {
     private static final int MOST_SCRIPT_BYTES = 1 << 20;
-    private static final Pattern SCRIPT = Pattern.compile("(?i).*\\.((ba|z|k)?sh|py|r|pl|rb|m?js|jl|lua|sql|awk|groovy|java)");
+    private static final Pattern SCRIPT =
+            Pattern.compile("(?i).*\\.((ba|z|k)?sh|py|r|pl|rb|m?js|jl|lua|sql|awk|groovy|java)");
     private static final Pattern COMMENT = Pattern.compile("(?m)^\\s*(#|//|-- ).*");
 
     private CommandText() {}

@@ -39,10 +39,12 @@ final class LogSites {
                     + "|.*/log4j/.*\\.set(Target|Writer))\\((L[^;]*Layout;)?Ljava/io/(OutputStream|Writer);(L[^;]*Formatter;)?\\).*");
 
     /** The write barrier does not see what only a logger holds. */
-    private static final Pattern GETTER = Pattern.compile("get(Handlers|Appenders?|Formatter|Filter|Layout|Encoder|OutputStream|CopyOfAttachedFiltersList)");
+    private static final Pattern GETTER = Pattern.compile(
+            "get(Handlers|Appenders?|Formatter|Filter|Layout|Encoder|OutputStream|CopyOfAttachedFiltersList)");
 
     /** What these give can be gone through only once, so they are called once more for the report. */
-    private static final Pattern ITERATING = Pattern.compile("(iteratorForAppenders|getAllAppenders)\\(\\)Ljava/util/\\w+;");
+    private static final Pattern ITERATING =
+            Pattern.compile("(iteratorForAppenders|getAllAppenders)\\(\\)Ljava/util/\\w+;");
 
     /** Logback's own appenders that keep lines, and the members that give them out. */
     private static final Pattern COLLECTED =

@@ -38,7 +38,8 @@ final class PassingFaults {
      * Many drivers tell only by this. In order: a lost connection, a deadlock or a conflict, a lack of resources or of a lock, an
      * operator or a timeout, a system error, and the timeouts of ODBC, MySQL and Oracle.
      */
-    private static final Pattern PASSING_STATE = Pattern.compile("08...|40(?!002)...|53...|55P03|57...|58...|HY(T0.|008)|70100|61000");
+    private static final Pattern PASSING_STATE =
+            Pattern.compile("08...|40(?!002)...|53...|55P03|57...|58...|HY(T0.|008)|70100|61000");
 
     private static final String WAIT = "Wait without a time limit.";
 

@@ -307,7 +307,8 @@ final class Settings {
             return;
         }
         Stream<String> known = System.getenv().keySet().stream()
-                .filter(name -> !Environment.UNTOLD.equals(machine.environment.entries().get(Environment.VARIABLE + name)))
+                .filter(name ->
+                        !Environment.UNTOLD.equals(machine.environment.entries().get(Environment.VARIABLE + name)))
                 .filter(name -> Variables.isChosen(name) && Variables.isInherited(name, process));
         for (String name : Stream.concat(Variables.namedBy(process), known).toList()) {
             String entry = Environment.VARIABLE + name;

@@ -41,7 +41,8 @@ final class LateUses {
             sources.computeIfAbsent(List.of(late, isInitialized), _ -> changedSourceOf(late, isInitialized))
                     .ifPresent(source -> {
                         throw new KnotworkException(StaticRefusals.readerOf(routine) + " may be the first to work out "
-                                + late.label() + ", which can come of " + source.label() + ". Your own code changes that, and"
+                                + late.label() + ", which can come of " + source.label()
+                                + ". Your own code changes that, and"
                                 + " could then work out another value than the call did. Use " + late.label()
                                 + " before the calls.");
                     });
@@ -51,12 +52,15 @@ final class LateUses {
     /** Changing a field initializes its class first. */
     private Optional<Symbol> changedSourceOf(Symbol late, boolean isInitialized) {
         return catalog.kept("statics that a client changes", this::changedByClient).stream()
-                .filter(source -> !source.equals(late) && (isInitialized || !source.owner().equals(late.owner())))
+                .filter(source -> !source.equals(late)
+                        && (isInitialized || !source.owner().equals(late.owner())))
                 .filter(source -> comesOf.test(late, source))
                 .findFirst()
                 .filter(_ -> clientCalls()
                         .includeAny(method -> !method.methodName().equalsString(CLASS_INIT_NAME)
-                                && catalog.facts(method).fields.stream().flatMap(this::declared).anyMatch(late::equals)));
+                                && catalog.facts(method).fields.stream()
+                                        .flatMap(this::declared)
+                                        .anyMatch(late::equals)));
     }
 
     private List<Symbol> changedByClient() {
@@ -76,7 +80,8 @@ final class LateUses {
                 .filter(field -> !catalog.classes.isCache(field))
                 .toList();
         Symbol changer = new Symbol(type, method.name, method.desc);
-        return !changed.isEmpty() && clientCalls().includeAny(each -> Symbol.of(each).equals(changer))
+        return !changed.isEmpty()
+                        && clientCalls().includeAny(each -> Symbol.of(each).equals(changer))
                 ? changed.stream()
                 : Stream.empty();
     }
@@ -89,7 +94,7 @@ final class LateUses {
 
     private Stream<Symbol> declared(Symbol named) {
         FieldModel field = catalog.classes.isBundled(named.owner()) ? catalog.classes.resolveField(named) : null;
-        return Stream.ofNullable(field).map(Symbol::of);
+        return field == null ? Stream.empty() : Stream.of(Symbol.of(field));
     }
 
     private ClientCalls clientCalls() {

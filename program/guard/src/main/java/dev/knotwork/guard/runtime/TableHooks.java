@@ -90,11 +90,13 @@ public final class TableHooks {
     }
 
     /** Keys that share a bucket here need not share one elsewhere. Returns the last of them, and notes the way back. */
-    private static @Nullable Object backwardsFrom(@Nullable Object first, @Nullable Map<Object, @Nullable Object> successors) {
+    private static @Nullable Object backwardsFrom(
+            @Nullable Object first, @Nullable Map<Object, @Nullable Object> successors) {
         if (first == null || successors == null) {
             return first;
         }
-        Layout.Slot next = Objects.requireNonNull(Layout.of(first.getClass()).fieldNamed("java.util.HashMap$Node.next"));
+        Layout.Slot next =
+                Objects.requireNonNull(Layout.of(first.getClass()).fieldNamed("java.util.HashMap$Node.next"));
         Object before = null;
         for (Object entry = first; entry != null; entry = next.valueIn(entry)) {
             successors.put(entry, before);
