@@ -58,17 +58,18 @@ class DoorProcessesTest extends OnSharedCluster {
     void aBodyRunsAgainAfterASignalOrADatabasesTimeout() throws Exception {
         UserProgram program = Snippets.program("""
                 @Knot(acceptFirstAnswer = true) static int export(String dir) throws Exception {
-                    return new ProcessBuilder("sh", "-c", isFirst(dir, "export") ? "exit 129" : "exit 3").start().waitFor();
+                    return new ProcessBuilder("sh", "-c", isFirst(dir + "/export") ? "exit 129" : "exit 3").start().waitFor();
                 }
                 @Knot(acceptFirstAnswer = true) static String query(String dir, String state) {
                     try {
-                        if (isFirst(dir, state)) throw new java.sql.SQLException("failed", state);
+                        if (isFirst(dir + "/" + state)) throw new java.sql.SQLException("failed", state);
                         return "row";
                     } catch (java.sql.SQLException e) {
                         return "fallback";
                     }
                 }
                 public static void main(String[] args) throws Exception {
+                    for (String name : List.of("export", "57014", "42P01")) Files.createDirectory(Path.of(args[0], name));
                     System.out.print(export(args[0]) + " " + query(args[0], "57014") + " " + query(args[0], "42P01"));
                 }
                 """);

@@ -40,7 +40,7 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "near" -> Files.list(Path.of(Main.class.getProtectionDomain().getCodeSource().getLocation().toURI()).getParent()).count();
                         case "resource" -> Files.exists(Path.of(((java.net.JarURLConnection) Main.class.getResource("Main.class").openConnection()).getJarFileURL().toURI()).resolveSibling(path));
                         case "whole" -> Files.exists(path.toAbsolutePath().normalize());
-                        case "add" -> new ProcessBuilder("sh", "-c", "mkdir -p out; echo 9 >>" + path).start().waitFor();
+                        case "add" -> new ProcessBuilder("sh", "-c", "mkdir -p out; echo 9 >>$(echo $0 | tr + /)", ("" + path).replace('/', '+')).start().waitFor();
                         case "cat" -> new ProcessBuilder("cat", "" + path).start().getInputStream().readAllBytes().length;
                         case "script" -> new ProcessBuilder("sh", "-c", "cat " + path).start().getInputStream().readAllBytes().length;
                         case "zurich" -> Files.exists(Path.of("Z" + (char) 252 + "rich.csv"));
