@@ -40,11 +40,10 @@ final class LateUses {
         if (catalog.authored.contains(late.owner())) {
             sources.computeIfAbsent(List.of(late, isInitialized), _ -> changedSourceOf(late, isInitialized))
                     .ifPresent(source -> {
-                        throw new KnotworkException(StaticRefusals.readerOf(routine) + " may be the first to work out "
-                                + late.label() + ", which can come of " + source.label()
-                                + ". Your own code changes that, and"
-                                + " could then work out another value than the call did. Use " + late.label()
-                                + " before the calls.");
+                        throw new KnotworkException(StaticRefusals.readerOf(routine) + " reads the field "
+                                + source.label() + ", which your own code changes, and may be the first to work out "
+                                + late.label() + " from it. Your process could then work out another value. Pass what"
+                                + " changes as an argument, or use " + late.label() + " before the calls.");
                     });
         }
     }
