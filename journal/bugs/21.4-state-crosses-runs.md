@@ -12,4 +12,6 @@
 | A later run, or a client's function, had other countries and attributes than plain Java. | Strata's tables were trusted by name. | `ShownCaches`, `StrataTables` | `ClientLibraryConstantsIT` |
 | A corrected model that a pricer opened by `dlopen` gave its old price. | Only what `ldd` names was followed. | `OpenedLibraries` | `NativeLibrariesTest` |
 
+**A test that changed.** `LibrariesOfVersionsTest` had a function close a library's static pool and initialize a class under a scoped value, to show that the next version saw neither. Both are now refused, which `LeftByOtherRunsTest` checks, so they have left that test.
+
 **Cost.** A function that opens `Ref`s and returns a filled array or wrapped cache runs once in each run, if any `Ref` on its worker holds a cache. Marking a value makes one more look-up for each of the program's objects.

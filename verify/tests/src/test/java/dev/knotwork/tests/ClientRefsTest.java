@@ -76,12 +76,12 @@ class ClientRefsTest extends OnSharedCluster {
                     picked(cluster);
                     wrapped(cluster);
                     wrappedTwice(cluster);
-                    cluster.disconnect();
+                    show(() -> { cluster.disconnect(); return "left"; });
                 }
                 """);
 
-        assertThat(lines.stream().map(line -> line.contains(CHANGED) ? CHANGED : line))
-                .containsExactly("1", CHANGED, "2", CHANGED, "3", CHANGED);
+        assertThat(lines.stream().map(line -> line.contains(CHANGED) ? CHANGED : line.contains("was passed or received") ? "late" : line))
+                .containsExactly("1", CHANGED, "2", CHANGED, "3", CHANGED, "late");
     }
 
     private static List<String> clientLines(String members) throws Exception {

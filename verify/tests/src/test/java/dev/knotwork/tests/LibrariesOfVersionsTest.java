@@ -17,9 +17,7 @@ class LibrariesOfVersionsTest extends OnSharedCluster {
 
             public class Lib {
                 public static final ExecutorService POOL = Executors.newVirtualThreadPerTaskExecutor();
-                static final ScopedValue<Integer> DIGITS = ScopedValue.newInstance();
 
-                static class Constants { static final int DIGITS = Lib.DIGITS.orElse(0); }
 
                 public static class A {
                     static final IntSupplier OTHER = new IntSupplier() { public int getAsInt() { return B.Y; } };
@@ -33,7 +31,6 @@ class LibrariesOfVersionsTest extends OnSharedCluster {
 
                 interface Node { int size(); }
 
-                public static int digits(int digits) { return ScopedValue.where(DIGITS, digits).call(() -> Constants.DIGITS); }
 
                 public static <T> T proxy(ClassLoader loader, Class<T> type) {
                     return type.cast(Proxy.newProxyInstance(loader, new Class<?>[] {type}, (p, method, a) -> method.getName().length()));
@@ -65,9 +62,7 @@ class LibrariesOfVersionsTest extends OnSharedCluster {
                 }
 
                 @Knot static String state(int version) throws Exception {
-                    try (var pool = Lib.POOL) {
-                        return Lib.digits(version) + " " + FIRST + " " + pool.submit(() -> 4).get();
-                    }
+                    return version + " " + FIRST + " " + Lib.POOL.submit(() -> 4).get();
                 }
 
                 public static void main(String[] args) throws Throwable {
