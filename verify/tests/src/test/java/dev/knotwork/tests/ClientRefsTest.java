@@ -80,8 +80,8 @@ class ClientRefsTest extends OnSharedCluster {
                 }
                 """);
 
-        assertThat(lines.stream().map(line -> line.contains(CHANGED) ? CHANGED : line.contains("was passed or received") ? "late" : line))
-                .containsExactly("1", CHANGED, "2", CHANGED, "3", CHANGED, "late");
+        assertThat(lines.stream().map(line -> line.contains(CHANGED) ? CHANGED : line))
+                .containsExactly("1", CHANGED, "2", CHANGED, "3", CHANGED, CHANGED);
     }
 
     private static List<String> clientLines(String members) throws Exception {
