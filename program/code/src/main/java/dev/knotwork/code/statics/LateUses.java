@@ -8,12 +8,14 @@ import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
 import dev.knotwork.code.reach.VisibleChanges;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.MethodModel;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
@@ -26,13 +28,10 @@ import org.objectweb.asm.tree.MethodNode;
  */
 final class LateUses {
     private final Catalog catalog;
-    private final BiPredicate<Symbol, Symbol> comesOf;
     private final Map<List<Object>, Optional<Symbol>> sources = new ConcurrentHashMap<>();
 
-    /** @param comesOf whether the first field's initializer, or a supplier that it makes, can read the second */
-    LateUses(Catalog catalog, BiPredicate<Symbol, Symbol> comesOf) {
+    LateUses(Catalog catalog) {
         this.catalog = catalog;
-        this.comesOf = comesOf;
     }
 
     /** @param isInitialized whether its class is, so that only a supplier or a cache in it is still to be filled */
@@ -53,13 +52,24 @@ final class LateUses {
         return catalog.kept("statics that a client changes", this::changedByClient).stream()
                 .filter(source -> !source.equals(late)
                         && (isInitialized || !source.owner().equals(late.owner())))
-                .filter(source -> comesOf.test(late, source))
+                .filter(source -> reads(new Symbol(late.owner(), CLASS_INIT_NAME, "()V"), source, new HashSet<>()))
                 .findFirst()
                 .filter(_ -> clientCalls()
                         .includeAny(method -> !method.methodName().equalsString(CLASS_INIT_NAME)
                                 && catalog.facts(method).fields.stream()
                                         .flatMap(this::declared)
                                         .anyMatch(late::equals)));
+    }
+
+    /** It follows only the calls and lambdas that the authors' code names, since a guess would refuse sound clients. */
+    private boolean reads(Symbol named, Symbol field, Set<Symbol> seen) {
+        MethodModel method =
+                catalog.authored.contains(named.owner()) && seen.add(named) ? catalog.classes.resolve(named) : null;
+        return method != null
+                && (catalog.facts(method).fields.stream()
+                                .flatMap(this::declared)
+                                .anyMatch(field::equals)
+                        || catalog.facts(method).calls().anyMatch(call -> reads(call, field, seen)));
     }
 
     private List<Symbol> changedByClient() {

@@ -69,7 +69,7 @@ public final class StaticChecks {
                         type -> catalog.classes.isBundled(type) ? catalog.classes.bytes(type) : null,
                         () -> catalog.authored));
         this.read = new RoutineFields(catalog, loader, exempt);
-        this.lateUses = new LateUses(catalog, this::comesOf);
+        this.lateUses = new LateUses(catalog);
         FieldDigests digester = new FieldDigests(catalog, loader, exempt, read);
         this.fingerprints = new CallerFingerprints(catalog, loader, exempt, cacheSites, read, digester, entries);
         this.comparison = new WorkerComparison(catalog, read, digester, entries);
