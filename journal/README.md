@@ -322,5 +322,6 @@ These entries record past runs. [Performance](../docs/performance.md) has the cu
 | [where-the-points-go](where-the-points-go.md) | What one machine loses, thread by thread |
 | [the-whole-night](the-whole-night.md) | Four billion calls in 151 s, and other programs on 800 cores |
 | [a-real-night](a-real-night.md) | COST 100 on 800 cores with analysts and faults, and too little disk |
+| [many-runs-on-many-machines](many-runs-on-many-machines.md) | Three and ten runs at once on 16 workers, before and after the bounds |
 | [figures-before-0.3.0](figures-before-0.3.0.md) | The manual's earlier figures |
 | [figures-of-0.3.0](figures-of-0.3.0.md) | The set-aside d97fcd27, and then [the final build](figures-of-0.3.0.md#the-final-build) on 32 cores beside c6f78b27, dd4baa9 and Hazelcast, with the second set of programs |
