@@ -23,9 +23,7 @@ import net.jqwik.api.Property;
 
 /** Messages are made by reflection, so a new one is tested without a change here. */
 class WireTest {
-    private static final List<Class<?>> KINDS = kinds(Message.class)
-            .filter(kind -> RecordCodec.exists(kind, Level.newest()))
-            .toList();
+    private static final List<Class<?>> KINDS = kinds(Message.class).toList();
     private static final String ROUTINE = "a.B.c(J)J";
     private static final Submit SUBMIT = new Submit(
             -2,
@@ -87,7 +85,7 @@ class WireTest {
         Random random = new Random(seed);
         for (Class<?> kind : KINDS) {
             Message message = (Message) any(kind, random);
-            assertThat(Wire.decode(Wire.encode(message)))
+            assertThat(read(written(message).toArray()))
                     .hasSameClassAs(message)
                     .usingRecursiveComparison()
                     .isEqualTo(message);
@@ -98,12 +96,10 @@ class WireTest {
     void mangledBytesGiveAWireExceptionOrASoundMessage(@ForAll long seed) {
         Random random = new Random(seed);
         for (Class<?> kind : KINDS) {
-            WireWriter out = new WireWriter(0);
-            out.speak(Level.newest());
-            Wire.write((Message) any(kind, random), out);
+            WireWriter out = written((Message) any(kind, random));
             try {
-                byte[] again = Wire.encode(Wire.read(mangled(out, random)));
-                assertThat(Wire.encode(Wire.decode(again))).isEqualTo(again);
+                byte[] again = written(Wire.read(mangled(out, random))).toArray();
+                assertThat(written(read(again)).toArray()).isEqualTo(again);
             } catch (WireException expected) {
                 // Any other exception fails the test.
             }
@@ -122,6 +118,22 @@ class WireTest {
         } catch (WireException expected) {
             // Any other exception fails the test.
         }
+    }
+
+    /** At the last level that has it. */
+    private static WireWriter written(Message message) {
+        Until until = message.getClass().getAnnotation(Until.class);
+        WireWriter out = new WireWriter(0);
+        out.speak(until == null ? Level.newest() : until.value());
+        Wire.write(message, out);
+        return out;
+    }
+
+    private static Message read(byte[] bytes) {
+        WireReader in = new WireReader(bytes, 0, bytes.length);
+        Message message = Wire.read(in);
+        assertThat(in.hasMore()).isFalse();
+        return message;
     }
 
     private static WireReader mangled(WireWriter out, Random random) {
