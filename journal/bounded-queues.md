@@ -50,3 +50,16 @@ Beyond its ration a hub keeps large calls to itself, and names them when their w
 
 Our first ration never lapsed. A tester, which was a model, went back to 0.3.0, whose control leader sends none, and a shard stopped for good (`operator/going-back-starves-shard`).
 Rations now begin at level 2, and a shard that has heard none for five seconds goes by its own disk.
+
+## What it gave, and what is left
+
+[On separate machines](many-runs-on-many-machines.md), with the workers' budget, the cluster was idle 5.5 s after three cancels, where it had taken 127. The goal was 5.
+The peak rate was lower, and ten runs made 66% of one run's. That trial cannot tell how much of either is due to the stopping of hubs, and how much to the budget.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `arguments-flood-hub-link` | 5.3 GB sent, and small calls of 14 s | 125 MB, and 1.5 s |
+| `answers-flood-hub-link` | The hub was lost every 4 s | No link closed, and small calls of 3 s |
+| `night-fills-disks` | `forget` was refused | The run ended, after pauses and forgets |
+
+Each is one run on a busy machine. A hub's repeat to a new leader is still not sliced, and the miss of P4 [in the round of upkeep](upkeep-in-the-harness.md) was not traced.
