@@ -1,8 +1,8 @@
 package dev.knotwork.backup;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.coordinator.backup.Request;
+import dev.knotwork.coordinator.control.BackupReport;
 import dev.knotwork.coordinator.control.Json;
 import dev.knotwork.coordinator.control.Outlook;
 import dev.knotwork.coordinator.forget.Order;
@@ -147,11 +147,11 @@ final class CoordinatorLinks implements AutoCloseable {
     }
 
     /** The answers that have come by the time that the control leader's has. */
-    Collection<Report.Answer> report(List<Address> members, Report report) throws IOException {
+    Collection<BackupReport.Answer> report(List<Address> members, BackupReport report) throws IOException {
         return Together.until(
                         members,
-                        member -> ask(member, Report.VERB, report, Report.Answer.class),
-                        heard -> heard.values().stream().anyMatch(Report.Answer::leads))
+                        member -> ask(member, BackupReport.VERB, report, BackupReport.Answer.class),
+                        heard -> heard.values().stream().anyMatch(BackupReport.Answer::leads))
                 .values();
     }
 

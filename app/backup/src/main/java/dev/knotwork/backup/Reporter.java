@@ -1,7 +1,7 @@
 package dev.knotwork.backup;
 
 import dev.knotwork.KnotworkException;
-import dev.knotwork.coordinator.backup.Report;
+import dev.knotwork.coordinator.control.BackupReport;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.protocol.Stripes;
 import java.io.IOException;
@@ -75,32 +75,34 @@ public final class Reporter implements AutoCloseable {
     /** Runs until it is interrupted. A place has a schedule from its first backup on, since the command ends if that fails. */
     public void keepReporting() throws IOException {
         for (; ; CoordinatorLinks.pause(PAUSE)) {
-            Collection<Report.Answer> answers = coordinators.report(stripes.controlMembers(), report());
+            Collection<BackupReport.Answer> answers = coordinators.report(stripes.controlMembers(), report());
             isAnswered = !answers.isEmpty();
             answers.stream()
-                    .max(Comparator.comparing(Report.Answer::leads)
+                    .max(Comparator.comparing(BackupReport.Answer::leads)
                             .thenComparing(answer -> answer.stripes().moves().size()))
                     .ifPresent(answer -> stripes = answer.stripes());
         }
     }
 
-    private synchronized Report report() {
+    private synchronized BackupReport report() {
         String trouble = alarms.values().stream()
                 .filter(alarm -> alarm.from.isBefore(Instant.now()))
                 .map(Alarm::trouble)
                 .findFirst()
                 .orElse("");
-        return new Report(
-                place, alarms.containsKey(Job.BACKUPS) ? Report.State.RUNNING : Report.State.STARTING, trouble);
+        return new BackupReport(
+                place,
+                alarms.containsKey(Job.BACKUPS) ? BackupReport.State.RUNNING : BackupReport.State.STARTING,
+                trouble);
     }
 
     /** Has {@code health} expect no more backups in the place, and returns whether it did until now. */
     public boolean endSchedule() throws IOException {
-        Report end = new Report(place, Report.State.ENDED, "");
+        BackupReport end = new BackupReport(place, BackupReport.State.ENDED, "");
         return CoordinatorLinks.patiently(
                 "its schedules",
                 () -> coordinators.report(stripes.controlMembers(), end).stream()
-                        .filter(Report.Answer::leads)
+                        .filter(BackupReport.Answer::leads)
                         .findAny()
                         .orElseThrow(() -> new CoordinatorLinks.Refused("none leads that has this release"))
                         .wasScheduled());

@@ -2,8 +2,8 @@ package dev.knotwork.coordinator;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.knotwork.coordinator.backup.Pins;
-import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.coordinator.backup.Request;
+import dev.knotwork.coordinator.control.BackupReport;
 import dev.knotwork.coordinator.control.CensusResult;
 import dev.knotwork.coordinator.control.Control;
 import dev.knotwork.coordinator.control.ForgetJobs;
@@ -188,10 +188,10 @@ final class Orders implements Endpoint {
         } else if (verb.equals(Leaders.LOST)) {
             Set<Key> content = Set.of(JSON.readValue(arguments.getFirst(), Key[].class));
             return askControl(control -> control.lost(content));
-        } else if (verb.equals(Report.VERB)) {
-            Report report = JSON.readValue(arguments.getFirst(), Report.class);
+        } else if (verb.equals(BackupReport.VERB)) {
+            BackupReport report = JSON.readValue(arguments.getFirst(), BackupReport.class);
             Optional<Boolean> had = askControl(control -> control.heardOfBackups(report));
-            return Optional.of(new Report.Answer(stripes.get(), had.isPresent(), had.orElse(false)));
+            return Optional.of(new BackupReport.Answer(stripes.get(), had.isPresent(), had.orElse(false)));
         } else if (verb.equals(Leaders.TICKETS_GIVEN)) {
             return askControl(Control::noteFirstTickets);
         } else if (verb.equals(Growth.IN_USE)) {

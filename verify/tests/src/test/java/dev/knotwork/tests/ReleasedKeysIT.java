@@ -23,10 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * change has moved a key. Each new release adds its folder with {@code released/corpus/record}.
  */
 class ReleasedKeysIT {
-    /** The system's has pandas. */
-    private static final String PYTHON =
-            Files.isExecutable(Path.of("/usr/bin/python3")) ? "/usr/bin/python3" : "python3";
-
     private static final Path CORPUS = ReleasedFolder.FIXTURES.resolve("corpus");
     private static final Path API =
             Path.of("../../knotwork-api/target/knotwork-api-" + System.getProperty("knotwork.version") + ".jar");
@@ -87,9 +83,11 @@ class ReleasedKeysIT {
         Map<String, String> environment = new HashMap<>(cluster.environment());
         environment.put("PYTHONPATH", "../../python");
         String withClient = String.join(File.pathSeparator, "" + jar, "" + API, "" + ClientLibraryConstantsIT.CLIENT);
+        // The system's has pandas.
+        String interpreter = Files.isExecutable(Path.of("/usr/bin/python3")) ? "/usr/bin/python3" : "python3";
         Command run = cluster.knotwork("run", jar, "run");
         Command client = Command.java(environment, "-cp", withClient, "Corpus", "client");
-        Command python = Command.start(environment, PYTHON, "-B", CORPUS.resolve("corpus.py"), jar, Jvm.command());
+        Command python = Command.start(environment, interpreter, "-B", CORPUS.resolve("corpus.py"), jar, Jvm.command());
         return byCall(
                 (run.await().output() + client.await().output() + python.await().output()).lines());
     }

@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.values.content.Recomputable;
 import java.util.List;
 import java.util.Map;
@@ -39,13 +38,13 @@ final class BackupSchedules {
     /**
      * It completes once that is durable, with whether the place had a schedule.
      */
-    CompletableFuture<Boolean> heard(Report report, long now) {
+    CompletableFuture<Boolean> heard(BackupReport report, long now) {
         String place = report.place();
         boolean had = places.containsKey(place);
-        if (report.state() == Report.State.STARTING) {
+        if (report.state() == BackupReport.State.STARTING) {
             return CompletableFuture.completedFuture(had);
         }
-        boolean goesOn = report.state() == Report.State.RUNNING;
+        boolean goesOn = report.state() == BackupReport.State.RUNNING;
         places.compute(place, (_, _) -> goesOn ? new Heard(now, report.trouble()) : null);
         Stored next = new Stored(place, past(), goesOn);
         return ledger.users.find(TABLE, place, Stored.class).map(next::equals).orElse(!goesOn)

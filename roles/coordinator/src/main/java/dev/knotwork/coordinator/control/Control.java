@@ -1,6 +1,5 @@
 package dev.knotwork.coordinator.control;
 
-import dev.knotwork.coordinator.backup.Report;
 import dev.knotwork.coordinator.member.MemberEndpoint;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Caller;
@@ -91,7 +90,7 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     }
 
     /** See {@link BackupSchedules#heard}. It is empty unless this member leads. Call it on the loop's thread. */
-    public Optional<CompletableFuture<Boolean>> heardOfBackups(Report report) {
+    public Optional<CompletableFuture<Boolean>> heardOfBackups(BackupReport report) {
         return Optional.ofNullable(leader()).map(leader -> leader.backups.heard(report, loop.now()));
     }
 

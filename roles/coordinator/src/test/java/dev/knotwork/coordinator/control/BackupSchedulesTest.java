@@ -2,8 +2,7 @@ package dev.knotwork.coordinator.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.coordinator.backup.Report;
-import dev.knotwork.coordinator.backup.Report.State;
+import dev.knotwork.coordinator.control.BackupReport.State;
 import dev.knotwork.values.content.Recomputable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +32,7 @@ class BackupSchedulesTest {
     }
 
     private void hear(State state, String trouble, long now) {
-        var _ = schedules.heard(new Report("/mnt/backups", state, trouble), now);
+        var _ = schedules.heard(new BackupReport("/mnt/backups", state, trouble), now);
     }
 
     @Test

@@ -1,4 +1,4 @@
-package dev.knotwork.coordinator.backup;
+package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.Stripes;
 
@@ -8,7 +8,7 @@ import dev.knotwork.protocol.Stripes;
  *
  * @param trouble what keeps failing, or no text
  */
-public record Report(String place, State state, String trouble) {
+public record BackupReport(String place, State state, String trouble) {
     public static final String VERB = "backup-report";
 
     public enum State {
