@@ -25,7 +25,7 @@ A function that makes such a handler and keeps no time in it is refused needless
 
 ## A client's late values
 
-**This design was set aside, and the bug stays listed.** It is `journal/set-aside/late-values-asked-of-a-worker.patch` in the commit "Set aside the question that a closing client put to a worker, and list memo-filled-late again".
+**This design was set aside, and its patch is lost.** [A refusal at the call](bugs/21.7-admitted-wrong-answers.md) has since narrowed the bug.
 It came too late for the whole suite. Its test's eight rows passed once, but that run was reported as failed, since a second run had deleted its reports. No other test of clients was run with it.
 
 `close` compares a field's digest with the one at the call, and has none if the field's class was first used later. A worker has the value that the field began with, so in this design the client asks one.

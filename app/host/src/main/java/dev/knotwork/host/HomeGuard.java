@@ -358,7 +358,7 @@ public final class HomeGuard implements Inputs.Handler {
             }
         });
         err.flush();
-        MainSigns.exiting(FAILED);
+        MainSigns.halting(FAILED);
         Runtime.getRuntime().halt(FAILED);
     }
 }

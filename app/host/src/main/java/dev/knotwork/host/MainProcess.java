@@ -37,6 +37,10 @@ final class MainProcess implements AutoCloseable {
     private final UnseenUses unseen;
     private final Process watcher;
     private int killed;
+
+    /** Something other than the program has ended it, so what it has left must replace nothing of the user's. */
+    private boolean isCutShort;
+
     private List<String> traces = List.of();
 
     /** @param variables how to reach the cluster */
@@ -100,10 +104,12 @@ final class MainProcess implements AutoCloseable {
         if (!line.matches("\\d+ \\d+")) {
             throw new IOException(line);
         }
-        traces = Stream.concat(unseen.listings().stream(), unseen.setAsideNamesakes(folder).stream())
-                .toList();
+        int status = Integer.parseInt(line.substring(0, line.indexOf(' ')));
         killed = Integer.parseInt(line.substring(line.indexOf(' ') + 1));
-        return Integer.parseInt(line.substring(0, line.indexOf(' ')));
+        isCutShort = killed > 0 || Files.exists(MainSigns.haltIn(folder)) || (status != 0 && !chose(status));
+        traces = Stream.concat(unseen.listings().stream(), unseen.setAsideNamesakes(folder, isCutShort).stream())
+                .toList();
+        return status;
     }
 
     private String awaitVerdict() throws IOException {
@@ -163,7 +169,7 @@ final class MainProcess implements AutoCloseable {
         told.addAll(faults);
         return new Exit(
                 status,
-                new Parcel.Outputs(out, err, files.store(chunks), told, files.removed()).store(chunks),
+                new Parcel.Outputs(out, err, files.store(chunks), told, isCutShort ? List.of() : files.removed()).store(chunks),
                 faults.isEmpty()
                         && omissions.stream()
                                 .noneMatch(omission -> omission.reason().losesData()));

@@ -22,6 +22,24 @@ public final class MainSigns {
         return folder.resolve("exit-" + (status & 0xff));
     }
 
+    /** It is there if Knotwork has halted {@code main}, whose files may then be half written. */
+    static Path haltIn(Path folder) {
+        return folder.resolve("halted");
+    }
+
+    /** Says that this process is about to be halted, and that another attempt would fare no better. */
+    static void halting(int status) {
+        Path folder = own;
+        try {
+            if (folder != null) {
+                Files.write(haltIn(folder), new byte[0]);
+                exiting(status);
+            }
+        } catch (IOException _) {
+            // With neither sign it counts as a crash.
+        }
+    }
+
     /** Makes this process the {@code main} of the attempt in that folder. */
     public static void begin(Path folder) {
         own = folder;

@@ -37,6 +37,19 @@ class DoorProcessesTest extends OnSharedCluster {
     }
 
     @Test
+    void itsOwnCodeDoesNotGetTheWorkersHomeForTheCallers() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static String home() { return System.getProperty("user.home"); }
+                public static void main(String[] args) {
+                    System.setProperty("user.home", args[0]);
+                    System.out.print(home());
+                }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar(), dir).await().err()).contains("reads the system property user.home");
+    }
+
+    @Test
     void aFolderThatAWorkerLacksIsNoAnswer() throws Exception {
         UserProgram program = Snippets.program("""
                 @Knot(acceptFirstAnswer = true) static int books(String folder) {

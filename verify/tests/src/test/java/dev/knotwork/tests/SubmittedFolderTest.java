@@ -44,6 +44,11 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "cat" -> new ProcessBuilder("cat", "" + path).start().getInputStream().readAllBytes().length;
                         case "script" -> new ProcessBuilder("sh", "-c", "cat " + path).start().getInputStream().readAllBytes().length;
                         case "zurich" -> Files.exists(Path.of("Z" + (char) 252 + "rich.csv"));
+                        case "halted" -> {
+                            Files.delete(Path.of("data/us.tsv"));
+                            try (var out = Files.newBufferedWriter(path)) { yield Files.exists(Path.of("data/eu.csv")); }
+                        }
+                        case "hidden" -> new ProcessBuilder("sh", "-c", "d=$(echo +git | tr + .); mkdir -p $d; echo 9 >>$d/HEAD").start().waitFor();
                         case "ls" -> new ProcessBuilder("ls", "" + path).start().getInputStream().readAllBytes().length;
                         case "computed" -> new ProcessBuilder("sh", "-c", "cat $(echo $0 | tr + .)", ("" + path).replace('.', '+')).start().getInputStream().readAllBytes().length;
                         case "variable" -> System.getenv("" + path);
@@ -191,6 +196,30 @@ class SubmittedFolderTest extends OnSharedCluster {
     }
 
     @Test
+    void aRunThatIsHaltedReplacesAndRemovesNothing() throws Exception {
+        Command.Result result = fetchOver(submit("--input=data/us.tsv", "app.jar", "halted", "out/report"));
+
+        assertThat(result.err()).contains("uses data/eu.csv", "cut short");
+        assertThat(dir.resolve("out/report")).hasContent("3");
+        assertThat(dir.resolve("data/us.tsv")).hasContent("3");
+    }
+
+    @Test
+    void norDoesAProcessReplaceAFileInAHiddenFolder() throws Exception {
+        assertThat(fetchOver(submit("app.jar", "hidden", "x")).err()).contains("A process wrote .git/HEAD without");
+        assertThat(dir.resolve(".git/HEAD")).hasContent("3");
+    }
+
+    @Test
+    void norIsADatabaseFetchedUnderALogThatTheRunHasNotSeen() throws Exception {
+        Command.Result submitted = submit("app.jar", "write", "out/report");
+        Files.writeString(dir.resolve("out/report-wal"), "later");
+
+        assertThat(fetchOver(submitted).err()).contains("report-wal has changes");
+        assertThat(dir.resolve("out/report")).hasContent("3");
+    }
+
+    @Test
     void aDatabaseDoesNotGoWithoutItsLog() throws Exception {
         Files.writeString(dir.resolve("trades.db"), "old");
         Files.writeString(dir.resolve("trades.db-wal"), "new");
@@ -271,6 +300,10 @@ class SubmittedFolderTest extends OnSharedCluster {
         command.addAll(1, flags);
         return Command.start(cluster.environment(), "env", "-C", dir, command, List.of(arguments))
                 .await();
+    }
+
+    private Command.Result fetchOver(Command.Result submitted) throws Exception {
+        return cluster.knotwork("fetch", "--overwrite", "--dir", dir, submitted.output().strip()).await();
     }
 
     private Command.Result fetch(Command.Result submitted) throws Exception {

@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.library.PrivateFiles;
+import dev.knotwork.host.parcel.DatabaseLogs;
 import dev.knotwork.host.parcel.FileListing;
 import dev.knotwork.values.UserText;
 import java.io.IOException;
@@ -142,11 +143,9 @@ final class InputFiles {
         return listing;
     }
 
-    /** A database's own code opens these unseen, and without them has other rows. */
     private void requireLogsOf(Path database) {
-        for (String ending : List.of("-wal", "-journal", ".wal")) {
-            Path log = database.resolveSibling(database.getFileName() + ending);
-            if (log.toFile().length() > 0 && !listing.has(log)) {
+        for (Path log : DatabaseLogs.of(database)) {
+            if (!listing.has(log)) {
                 throw new KnotworkException(
                         UserText.printable(folder.relativize(log) + " may have the latest changes to "
                                 + database.getFileName()

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +56,7 @@ public record Destination(Path root, boolean overwrites) {
                 replaced.add(targetOf(item));
             }
         }
+        requireNoOtherLogs(missing, items, going);
         DurableFolders.create(root);
         for (Path old : going.descendingSet()) {
             Files.deleteIfExists(old);
@@ -83,6 +85,18 @@ public record Destination(Path root, boolean overwrites) {
             setMode(targetOf(item), item, replaced.contains(targetOf(item)));
         }
         sync(Stream.concat(items.stream(), removed.stream()).toList());
+    }
+
+    /** A database would apply such a log to its new file. */
+    private void requireNoOtherLogs(List<Item> missing, List<Item> items, Set<Path> going) {
+        Set<Path> written = items.stream().map(this::targetOf).collect(Collectors.toSet());
+        for (Item item : missing) {
+            for (Path log : DatabaseLogs.of(targetOf(item))) {
+                if (!going.contains(log) && !written.contains(log)) {
+                    throw inTheWay(log, "has changes that the run has not seen. Close its database");
+                }
+            }
+        }
     }
 
     private static FileTime timeOf(Item item) {

@@ -77,7 +77,8 @@ final class PassingFaults {
             return isInInitializer(); // A body may interrupt its own threads, but a class is everybody's.
         }
         if (thrown instanceof SQLException failure
-                && PASSING_STATE.matcher(String.valueOf(failure.getSQLState())).matches()) {
+                && (PASSING_STATE.matcher(String.valueOf(failure.getSQLState())).matches()
+                        || String.valueOf(failure.getMessage()).matches("(?s)\\[SQLITE_(BUSY|LOCKED|IOERR).*"))) {
             return true;
         }
         for (Class<?> type = thrown.getClass(); type != Throwable.class; type = type.getSuperclass()) {

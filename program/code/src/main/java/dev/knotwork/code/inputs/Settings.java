@@ -61,6 +61,9 @@ final class Settings {
     private static final Pattern OF_HOST =
             Pattern.compile(Environment.VARIABLE + "(HOME|HOSTNAME|LOGNAME|PWD|TMPDIR|USER)");
 
+    /** These describe the machine to a library, but the authors' code means its user by them. */
+    private static final Set<String> OF_ACCOUNT = Set.of("user.home", "user.name");
+
     private static final String COMMAND = "sun.java.command";
 
     private static final Set<String> ACCESSORS =
@@ -147,9 +150,10 @@ final class Settings {
         if (forItself || (!own && describesMachine(name))) {
             return PROCEED;
         }
+        boolean isUsers = !describesMachine(name) || (own && OF_ACCOUNT.contains(name) && !asker.isListed());
         // The JDK looks for dozens of properties that nobody sets, which would not fit in a stamp one by one.
         if (own || !configuresJdk(name)) {
-            boolean isWorkers = describesMachine(name) && machine.givesWorkersOwn();
+            boolean isWorkers = !isUsers && machine.givesWorkersOwn();
             machine.note(entry, !isWorkers && (direct || machine.environment.has(entry)));
         }
         if (configuresJdk(name)) {
@@ -171,7 +175,7 @@ final class Settings {
             if (name.equals(MachineDescription.CLASS_PATH) && machine.givesWorkersOwn()) {
                 throw machine.refuse(asker, "reads the " + entry, MachineDescription.LACKS_PROGRAM);
             }
-            disagree(asker, entry, value, direct && machine.environment.has(entry) && !describesMachine(name));
+            disagree(asker, entry, value, direct && machine.environment.has(entry) && isUsers);
         }
         return value == null ? fallback : value;
     }
