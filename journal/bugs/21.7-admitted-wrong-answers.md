@@ -18,6 +18,8 @@
 
 **Cost.** For a `Cluster` client, a body that goes through a `Map.of` or a table of enums now always runs three times, where it used to after 1,000 calls only one time in 32. A step through a `HashMap` reads one more static field.
 
+**Two mistakes in the first version**, which a tester found by reading. Every name that begins with `TERM` counted as the terminal's. And a late value was taken to come of any field that its class's initializer names, so a client with a memoized supplier and an unrelated static list was refused. Only the field's own declaration counts now.
+
 ## What stays, and why
 
 | Limit | What we tried | Why it stays |
@@ -26,5 +28,6 @@
 | A late value whose source is changed through a parameter | The earlier design, which asked a worker at `close`. Its patch is in no commit. | It spoke only at `close` too. To refuse every mutable source would stop any client whose memoized value reads a static array. |
 | A process of a submitted `main` that computes a file's name | A trap in place of each file that stayed | Only digests of the names leave the client. |
 | A submitted `main` that lists all variables gets the worker's. | Ending the run there | Spring and Typesafe Config list them at each start, and any shell has some variable that a worker lacks. |
+| A submitted `main` sees a variable that only its worker has. | Hiding it | That is how a run gets a secret which must not be stored, and the manual has said so. |
 | A dependence on one rare hash order | More orders | Seven keys have 5,040. |
 | A client's change to another library's table | Comparing all listed caches | They differ between any two processes, by what has been looked up. |

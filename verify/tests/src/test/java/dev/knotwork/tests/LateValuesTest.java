@@ -13,7 +13,7 @@ class LateValuesTest extends OnSharedCluster {
             Fixed.OPENING | spread = 75; | may be the first to work out
             TABLED.get()  | TABLE[0] = 75; | may be the first to work out Main.TABLED
             TABLED.get()  | set(TABLE);  | worked out Main.TABLED after a call
-            OPENING.get() | ''           | 20 closed
+            OPENING.get() | REPORT.add(1); | 20 closed
             Apart.OPENING | spread = 75; | 20 closed
             """)
     void onlyIfItHasChangedWhatThatComesOf(String value, String change, String expected) throws Exception {
@@ -22,6 +22,7 @@ class LateValuesTest extends OnSharedCluster {
                 static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> spread);
                 static final int[] TABLE = {20};
                 static final Supplier<Integer> TABLED = com.google.common.base.Suppliers.memoize(() -> TABLE[0]);
+                static final List<Integer> REPORT = new ArrayList<>();
                 static void set(int[] table) { table[0] = 75; }
                 static class Fixed { static final int OPENING = spread; }
                 static class Apart { static final int OPENING = Integer.parseInt("20"); }

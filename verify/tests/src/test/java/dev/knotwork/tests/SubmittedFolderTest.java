@@ -29,7 +29,7 @@ class SubmittedFolderTest extends OnSharedCluster {
                     return new String(Main.class.getResourceAsStream("/shock.txt").readAllBytes());
                 }
 
-                @Knot static String inFunction() { return System.getenv("SHOCK"); }
+                @Knot static String inFunction() { return System.getenv("TERM_SHOCK"); }
 
                 static Object use(String how, Path path) throws Exception {
                     return switch (how) {
@@ -151,17 +151,17 @@ class SubmittedFolderTest extends OnSharedCluster {
                         "env",
                         "-C",
                         dir,
-                        "SHOCK=25",
+                        "TERM_SHOCK=25",
                         Jvm.commandNamed("submit"),
                         "app.jar",
                         how,
-                        "SHOCK")
+                        "TERM_SHOCK")
                 .await();
 
         Command.Result result = fetch(submitted);
 
         assertThat(result.out()).isEmpty();
-        assertThat(result.err()).contains("environment variable SHOCK");
+        assertThat(result.err()).contains("environment variable TERM_SHOCK");
     }
 
     @Test

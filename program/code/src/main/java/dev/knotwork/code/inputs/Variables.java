@@ -17,8 +17,8 @@ public final class Variables {
             String.join(
                     "|",
                     "_|HOME|HOSTNAME|LOGNAME|(OLD)?PWD|(MAN|INFO|LD_LIBRARY_|CLASS)?PATH|TE?MP(DIR)?|USER(NAME)?|MAIL|SHELL|SHLVL",
-                    "LANG(UAGE)?|LC_.*|TZ|(COLOR)?TERM.*|COLUMNS|LINES|NO_COLOR|CLICOLOR.*|LS_COLORS|DISPLAY|EDITOR|PAGER|PS[1-4]",
-                    "(SSH|XDG|DBUS|TMUX|SYSTEMD|KNOTWORK)_?.*|INVOCATION_ID|JOURNAL_STREAM|JAVA_HOME|.*JAVA(_TOOL)?_OPT(ION)?S"));
+                    "LANG(UAGE)?|LC_.*|TZ|(COLOR)?TERM|TERM(CAP|INFO.*|_PROGRAM.*|_SESSION_ID|INAL_EMULATOR)|TMUX|COLUMNS|LINES|NO_COLOR|CLICOLOR.*|LS_COLORS|DISPLAY|EDITOR|PAGER|PS[1-4]",
+                    "(SSH|XDG|DBUS|TMUX|SYSTEMD|KNOTWORK)_.*|INVOCATION_ID|JOURNAL_STREAM|JAVA_HOME|.*JAVA(_TOOL)?_OPT(ION)?S"));
 
     /** In a submitted {@code main}, those that its submitter has set, and that this process lacks or has otherwise. */
     private static volatile Set<String> lost = Set.of();

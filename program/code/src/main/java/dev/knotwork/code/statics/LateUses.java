@@ -6,6 +6,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
+import dev.knotwork.code.reach.FieldInitializer;
 import dev.knotwork.code.reach.VisibleChanges;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
@@ -52,13 +53,23 @@ final class LateUses {
         return catalog.kept("statics that a client changes", this::changedByClient).stream()
                 .filter(source -> !source.equals(late)
                         && (isInitialized || !source.owner().equals(late.owner())))
-                .filter(source -> reads(new Symbol(late.owner(), CLASS_INIT_NAME, "()V"), source, new HashSet<>()))
+                .filter(source -> comesOf(late, source, isInitialized))
                 .findFirst()
                 .filter(_ -> clientCalls()
                         .includeAny(method -> !method.methodName().equalsString(CLASS_INIT_NAME)
                                 && catalog.facts(method).fields.stream()
                                         .flatMap(this::declared)
                                         .anyMatch(late::equals)));
+    }
+
+    /** Once its class is initialized, only the lambdas in its declaration have yet to run. */
+    private boolean comesOf(Symbol late, Symbol source, boolean isInitialized) {
+        FieldInitializer declaration = FieldInitializer.of(catalog, late);
+        Set<Symbol> seen = new HashSet<>();
+        return declaration.lambdas().anyMatch(lambda -> reads(lambda, source, seen))
+                || (!isInitialized
+                        && (declaration.fields().flatMap(this::declared).anyMatch(source::equals)
+                                || declaration.calls().anyMatch(call -> reads(call, source, seen))));
     }
 
     /** It follows only the calls and lambdas that the authors' code names, since a guess would refuse sound clients. */
