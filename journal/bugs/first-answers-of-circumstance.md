@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A body caught PostgreSQL's statement timeout, and its fallback of 0.0 was saved. | The driver throws none of the JDK's transient subclasses. | The `SQLState` decides too. |
 | Ctrl-C in a worker's terminal cut a body's process short, and the draining worker saved the outcome. | Nothing looked at how a process had ended. | A status of HUP or INT is a passing fault. So is any failure, or a process that still runs, once the worker is stopping. |
-| On a worker without the shared mount, `listFiles` gave null, and the `NullPointerException` was saved. | Only exceptions were seen as faults. | A missing file under `File.list`, `listFiles`, `length` or `lastModified` is one too. |
+| On a worker without the shared mount, `listFiles` gave null, and the `NullPointerException` was saved. | Only exceptions were seen as faults. | A missing folder under `File.list` or `listFiles` is one too. We first added `length` and `lastModified`, but sound bodies use their zero as they use `exists`, and `OutOfTurnTest` failed. |
 | Its own code got the worker's `user.home`, and saved a default of 0.00 for 0.15. | All that describes a machine was the worker's. | `user.home` and `user.name` must be the caller's, unless the class is listed. |
 | A process read the worker's `MARKET`, and gave 4.25 for 9.75. | Inherited variables were not compared. | A process is refused if its command or script names a variable of the caller's that differs, or if one is known to differ. |
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.knotwork.protocol.Since;
 import dev.knotwork.values.Key;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +23,7 @@ public record Home(
         Map<String, Kind> leftBehind,
         List<String> classPath,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Kind> besideProgram,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> variables) {
+        @Since(2) @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> variables) {
     /** It tells of no difference. */
     public static final Home UNKNOWN = new Home();
 

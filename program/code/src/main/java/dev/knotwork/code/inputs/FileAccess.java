@@ -79,7 +79,7 @@ final class FileAccess {
             change(asker, source, given);
         } else {
             read(asker, source, given);
-            if (file instanceof File && (source == Source.LIST_FOLDER || source == Source.MEASURE_FILE)) {
+            if (file instanceof File && source == Source.LIST_FOLDER) {
                 PassingFaults.askedOf(asker, given);
             }
         }

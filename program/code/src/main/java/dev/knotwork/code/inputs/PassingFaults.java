@@ -103,12 +103,12 @@ final class PassingFaults {
         }
     }
 
-    /** These methods of {@code File} tell of a missing one by null or zero, where those of {@code Files} throw. */
+    /** {@code File} lists a missing folder as null, where {@code Files} throws. */
     static void askedOf(Asker asker, Path file) {
         if (asker.party() == Party.DOOR
                 && asker.own()
                 && !asker.isExempt()
-                && asker.jdkMethod().matches("list(Files)?|length|lastModified")
+                && asker.jdkMethod().matches("list(Files)?")
                 && !Files.exists(file)) {
             asker.machine()
                     .call
