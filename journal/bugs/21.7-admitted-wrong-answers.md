@@ -18,6 +18,8 @@
 
 **Cost.** For a `Cluster` client, a body that goes through a `Map.of` or a table of enums now always runs three times, where it used to after 1,000 calls only one time in 32. A step through a `HashMap` reads one more static field.
 
+**Tests that changed.** `ProgramCodeTest` expected a map to go on with new results after a `drop`, which is the mix. It now expects the error, no dropped result after the drop, and a new one from the next call. `ClientRefsTest` left by `disconnect` with a changed content, and now expects that error. Two tests of `SubmittedFolderTest` and one of `KnownCopyBugsTest` now hide their file's name or their change, since the plain forms are refused sooner.
+
 **Two mistakes in the first version**, which a tester found by reading. Every name that begins with `TERM` counted as the terminal's. And a late value was taken to come of any field that its class's initializer names, so a client with a memoized supplier and an unrelated static list was refused. Only the field's own declaration counts now.
 
 ## What stays, and why

@@ -169,7 +169,8 @@ final class MainProcess implements AutoCloseable {
         told.addAll(faults);
         return new Exit(
                 status,
-                new Parcel.Outputs(out, err, files.store(chunks), told, isCutShort ? List.of() : files.removed()).store(chunks),
+                new Parcel.Outputs(out, err, files.store(chunks), told, isCutShort ? List.of() : files.removed())
+                        .store(chunks),
                 faults.isEmpty()
                         && omissions.stream()
                                 .noneMatch(omission -> omission.reason().losesData()));

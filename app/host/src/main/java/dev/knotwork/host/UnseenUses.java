@@ -19,10 +19,12 @@ import java.util.stream.Stream;
 final class UnseenUses {
     private static final String ACCESSED = "lastAccessTime";
 
-    private static final String WRITTEN_WITHOUT = "A process wrote %1$s without the submitter's, which was not uploaded. What it"
-            + " wrote is in %2$s. Submit with `--input %1$s`, or move it away.";
-    private static final String CUT_SHORT = "The run was cut short, so it replaces and removes none of your files. What it had"
-            + " written of %1$s is in %2$s.";
+    private static final String WRITTEN_WITHOUT =
+            "A process wrote %1$s without the submitter's, which was not uploaded. What it"
+                    + " wrote is in %2$s. Submit with `--input %1$s`, or move it away.";
+    private static final String CUT_SHORT =
+            "The run was cut short, so it replaces and removes none of your files. What it had"
+                    + " written of %1$s is in %2$s.";
 
     /** So old that a disk which seldom updates such times updates this one. */
     private static final FileTime NEVER = FileTime.fromMillis(0);
@@ -71,7 +73,8 @@ final class UnseenUses {
     List<String> setAsideNamesakes(Path attempt, boolean isCutShort) throws IOException {
         Path notes = HomeGuard.overwrittenIn(attempt);
         Set<String> overwritten = Files.exists(notes) ? Set.copyOf(Files.readAllLines(notes)) : Set.of();
-        Set<Path> uploaded = inputs.files().stream().map(item -> Path.of(item.path())).collect(Collectors.toSet());
+        Set<Path> uploaded =
+                inputs.files().stream().map(item -> Path.of(item.path())).collect(Collectors.toSet());
         List<String> sentences = new ArrayList<>();
         for (Path file : new FileListing(work, inputs.files()).add(work).files()) {
             Path path = work.relativize(file);

@@ -46,7 +46,8 @@ class DoorProcessesTest extends OnSharedCluster {
                 }
                 """);
 
-        assertThat(cluster.knotwork("run", program.jar(), dir).await().err()).contains("reads the system property user.home");
+        assertThat(cluster.knotwork("run", program.jar(), dir).await().err())
+                .contains("reads the system property user.home");
     }
 
     @Test

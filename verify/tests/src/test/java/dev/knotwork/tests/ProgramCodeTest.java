@@ -157,9 +157,11 @@ class ProgramCodeTest {
             Iterable<Integer> items =
                     () -> Stream.of(0, 1).map(ProgramCodeTest::dropBeforeSecond).iterator();
 
-            client.map(items, _ -> Functions.dropped(), (_, result) -> results.add(result));
+            assertThatCode(() -> client.map(items, _ -> Functions.dropped(), (_, result) -> results.add(result)))
+                    .hasMessageContaining("during this map");
 
-            assertThat(results.getLast()).isNotEqualTo(before).isEqualTo(client.call(Functions::dropped));
+            assertThat(results).containsExactly(before);
+            assertThat(client.call(Functions::dropped)).isNotEqualTo(before);
         }
     }
 

@@ -303,7 +303,9 @@ class SubmittedFolderTest extends OnSharedCluster {
     }
 
     private Command.Result fetchOver(Command.Result submitted) throws Exception {
-        return cluster.knotwork("fetch", "--overwrite", "--dir", dir, submitted.output().strip()).await();
+        return cluster.knotwork(
+                        "fetch", "--overwrite", "--dir", dir, submitted.output().strip())
+                .await();
     }
 
     private Command.Result fetch(Command.Result submitted) throws Exception {
