@@ -14,4 +14,4 @@
 
 **A test that changed.** `LibrariesOfVersionsTest` had a function close a library's static pool and initialize a class under a scoped value, to show that the next version saw neither. Both are now refused, which `LeftByOtherRunsTest` checks, so they have left that test.
 
-**Cost.** A function that opens `Ref`s and returns a filled array or wrapped cache runs once in each run, if any `Ref` on its worker holds a cache. Marking a value makes one more look-up for each of the program's objects.
+**Cost.** A function that opens `Ref`s and returns a filled array or wrapped cache runs once in each run, if any `Ref` on its worker holds a cache. Marking a value makes one more look-up for each of the program's objects. Neither was timed, and nor were the stress model and examples/swaps.

@@ -16,7 +16,7 @@
 | `fetch` kept the old time of a stamp that was written again alike, and the next night booked twice. | It takes a newer time. | The same |
 | A function got a log's time from an appender that it reached by an iterator. | The iterator's appenders are judged as a getter's are. | `library-readings.txt` |
 
-**Cost.** For a `Cluster` client, a body that goes through a `Map.of` or a table of enums now always runs three times, where it used to after 1,000 calls only one time in 32. A step through a `HashMap` reads one more static field.
+**Cost.** For a `Cluster` client, a body that goes through a `Map.of` or a table of enums now always runs three times, where it used to after 1,000 calls only one time in 32. A step through a `HashMap` reads one more static field. None of this was timed.
 
 **Tests that changed.** `ProgramCodeTest` expected a map to go on with new results after a `drop`, which is the mix. It now expects the error, no dropped result after the drop, and a new one from the next call. `ClientRefsTest` left by `disconnect` with a changed content, and now expects that error. Two tests of `SubmittedFolderTest` and one of `KnownCopyBugsTest` now hide their file's name or their change, since the plain forms are refused sooner.
 
