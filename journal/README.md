@@ -94,6 +94,7 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | [backups](backups.md), [ten-nights](ten-nights.md) | Pinned checkpoints with later orders, and the first weeks | Yes |
 | [levels](levels.md), [moving-a-coordinator](moving-a-coordinator.md) | Two releases on one cluster, moves and zones | Yes |
 | [certificates](certificates.md), [schedulers](schedulers.md) | The JDK's validation and a rotation in three steps. An image, a chart and a pool for Slurm. | Yes |
+| [hangs-that-are-left](hangs-that-are-left.md) | What each hang and dropped run that is still open would need | No |
 | [second-opinions-on-0.3.0](second-opinions-on-0.3.0.md) | What testers and reviewers found, which changed tests were checked, and the fault run | Yes |
 | [last-opinions-on-0.3.0](last-opinions-on-0.3.0.md) | A hub that dropped its leader's answers, what else a last reader tried, and the changed tests | Yes |
 

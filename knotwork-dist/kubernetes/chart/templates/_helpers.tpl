@@ -134,3 +134,10 @@ spec:
   ports: [{name: knotwork, port: {{ .port }}}]
   selector: {{- include "knotwork.labels" . | nindent 4 }}
 {{- end }}
+
+{{/* Not empty if some of a stripe's coordinators are not ready, while it still has a majority to lose. */}}
+{{- define "knotwork.isShort" -}}
+{{- $count := int .root.Values.coordinators.count }}
+{{- $ready := int (dig "status" "readyReplicas" 0 (lookup "apps/v1" "StatefulSet" .root.Release.Namespace (include "knotwork.stripe" .))) }}
+{{- if and (lt $ready $count) (gt (mul 2 $ready) $count) }}true{{ end }}
+{{- end }}

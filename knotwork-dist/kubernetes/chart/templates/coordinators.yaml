@@ -36,6 +36,11 @@ spec:
   replicas: {{ $own.count }}
   # A new cluster forms only once all are up. An update still takes one at a time, and waits until it has caught up.
   podManagementPolicy: Parallel
+  # It does not wait for one that was down before, and no budget binds it. So it takes none while the stripe is short of one.
+  updateStrategy:
+    type: RollingUpdate
+    rollingUpdate:
+      partition: {{ if include "knotwork.isShort" (dict "root" $ "stripe" $stripe) }}{{ $own.count }}{{ else }}0{{ end }}
   minReadySeconds: 5
   selector:
     matchLabels: {{- $labels | nindent 6 }}

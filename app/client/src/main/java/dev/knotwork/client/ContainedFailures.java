@@ -59,7 +59,7 @@ public final class ContainedFailures {
         Map<Key, ContainedCall> calls = new HashMap<>();
         for (Key key : shown) {
             try {
-                calls.put(key, ContainedCall.read(key, chunks));
+                calls.put(key, ContainedCall.read(key, chunks.forReports()));
             } catch (KnotworkException forgotten) {
                 out.accept("  One that can no longer be shown. " + forgotten.getMessage());
                 // Each that has been forgotten too would be waited for as long.

@@ -489,6 +489,9 @@ public final class RunEndpoint implements Endpoint {
         questions.repeatStale(now);
         chunks.expire(now);
         jobs.repeatRebuffed();
+        if (shardHeardAt <= overdue) {
+            transfers.failReportsBegunBy(overdue);
+        }
         if (shardHeardAt <= overdue && !underWay) {
             transfers.failBegunBy(overdue, outage.reason() + " The call was not accepted.");
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's chunks. An upload comes before its call is accepted, so it can be given up like that call. A read belongs
- * to a call that has finished, so it waits for as long as the session lasts.
+ * to a call that has finished, so it waits for as long as the session lasts, unless it is only for a report.
  */
 final class Transfers implements ChunkStore {
     private static final long NEVER = Long.MAX_VALUE;
@@ -26,6 +26,8 @@ final class Transfers implements ChunkStore {
     private final Supplier<CompletableFuture<?>> opening;
 
     private final Set<Transfer> open = ConcurrentHashMap.newKeySet();
+
+    private final Set<Transfer> forReports = ConcurrentHashMap.newKeySet();
 
     @GuardedBy("this")
     private @Nullable String closed;
@@ -57,6 +59,38 @@ final class Transfers implements ChunkStore {
         return start(
                 loop.now(),
                 () -> opening.get().thenCompose(_ -> chunks.write(key, chunk)).thenApply(_ -> true));
+    }
+
+    @Override
+    public ChunkStore forReports() {
+        return new ChunkStore() {
+            @Override
+            public CompletableFuture<byte[]> read(Key key) {
+                CompletableFuture<byte[]> future = Transfers.this.read(key);
+                Transfer transfer = new Transfer(future, loop.now());
+                forReports.add(transfer);
+                var _ = future.whenComplete((_, _) -> forReports.remove(transfer));
+                return future;
+            }
+
+            @Override
+            public CompletableFuture<Boolean> has(Key key) {
+                return Transfers.this.has(key);
+            }
+
+            @Override
+            public CompletableFuture<?> write(Key key, byte[] chunk) {
+                return Transfers.this.write(key, chunk);
+            }
+        };
+    }
+
+    void failReportsBegunBy(long time) {
+        for (Transfer transfer : forReports) {
+            if (transfer.since <= time) {
+                transfer.future.completeExceptionally(new KnotworkException("The cluster has not sent it."));
+            }
+        }
     }
 
     @Override

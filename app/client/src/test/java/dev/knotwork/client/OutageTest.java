@@ -35,6 +35,18 @@ class OutageTest {
     }
 
     @Test
+    void aReadForAReportIsGivenUpAndOneForAnAnswerIsNot() {
+        bench.dropLink();
+        CompletableFuture<?> answer = bench.endpoint.chunks().read(new Key(1, 1));
+        CompletableFuture<?> report = bench.endpoint.chunks().forReports().read(new Key(2, 2));
+        bench.pass(11);
+        assertThat(report).isNotDone();
+        bench.pass(2);
+        assertThat(report).isCompletedExceptionally();
+        assertThat(answer).isNotDone();
+    }
+
+    @Test
     void anIdleClientThatHasFoundItsLeaderAgainIsNotCutOff() {
         bench.submit("a");
         bench.answer(bench.jobs().getFirst());

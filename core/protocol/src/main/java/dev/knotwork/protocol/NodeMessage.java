@@ -231,7 +231,7 @@ public sealed interface NodeMessage extends Message {
     /**
      * A call that has been inside one native method for so long, using no CPU. A sleep or a wait is no such thing.
      *
-     * @param opening that method opens a file or looks one up
+     * @param opening that method opens a file, looks one up, or works on the cache of code
      */
     record Hung(long run, String function, long nanos, boolean opening) {}
 

@@ -133,6 +133,36 @@ class AtOnceTest {
     }
 
     @Test
+    void bodiesThatWaitForAPermitAgainDoNotGoOnWhenTheirRunIsCancelled() throws Exception {
+        UserProgram program = program("""
+            @Knot static int ticker(String dir, int id) {
+                mark(dir, "asked");
+                Probe.await(dir, "go");
+                return id;
+            }
+            @Knot(acceptFirstAnswer = true, atOnce = 1) static int fixing(String dir, int id) {
+                int ticker = ticker(dir, id);
+                Probe.append(dir, "log", "+");
+                try { Probe.await(dir, "never"); } finally { Probe.append(dir, "log", "-"); }
+                return ticker;
+            }
+            @Knot(acceptFirstAnswer = true, atOnce = 1) static int fixing(String dir) { return 7; }
+            public static void main(String[] args) {
+                System.out.print(args.length > 1 ? fixing(args[0]) : sum(Knotwork.map(upTo(3), id -> fixing(args[0], id))));
+            }
+            """);
+        try (Command cancelled = cluster.knotwork("run", program.jar(), dir)) {
+            Snippets.awaitMarks(dir, "asked", 3);
+            Files.createFile(dir.resolve("go"));
+            Snippets.awaitMarks(dir, "log", 1);
+            cancelled.process().toHandle().destroy();
+            cancelled.await();
+        }
+        assertThat(cluster.run(program, dir, "again")).isEqualTo("7");
+        assertThat(mostAtOnce()).isEqualTo(1);
+    }
+
+    @Test
     void lookingAtAPastRunReadsNothingAgain() throws Exception {
         UserProgram program = program("""
             @Knot(acceptFirstAnswer = true, atOnce = 2) static int read(String dir) throws IOException {

@@ -51,6 +51,11 @@ public interface ChunkStore {
     /** Completes when the chunk is durable. */
     CompletableFuture<?> write(Key key, byte[] chunk);
 
+    /** The same chunks for a report that no answer depends on. Its reads do not outwait an outage. */
+    default ChunkStore forReports() {
+        return this;
+    }
+
     /** Counts the bytes that are written on behalf of the calling thread, whichever thread writes them. */
     default LongConsumer meter() {
         return _ -> {};

@@ -100,6 +100,11 @@ public final class CallInputs {
         }
     }
 
+    /** For an attempt that is to stop. Its thread may be reading a process's pipe, where nothing else reaches it. */
+    public void killProcesses() {
+        processes.release(true);
+    }
+
     public List<Key> contained() {
         return contained.stream().limit(Footnote.MOST_CONTAINED + 1).toList();
     }

@@ -62,7 +62,7 @@ final class Processes {
         }
     }
 
-    /** The body has ended. If it was stopped, then they end too. */
+    /** The body has ended, or is to stop. If it is stopped, then they end too. Any thread may call it. */
     void release(boolean wasStopped) {
         statuses.clear();
         for (Process process; (process = started.poll()) != null; ) {

@@ -128,7 +128,8 @@ final class Symptoms {
         return node.hung().stream()
                 .filter(call -> call.opening() && call.nanos() >= OPENING_NANOS)
                 .findFirst()
-                .map(call -> "has a call of " + call.function() + " that hangs as it opens a file. Check its mounts");
+                .map(call -> "has a call" + (call.function().isEmpty() ? "" : " of " + call.function())
+                        + " that hangs on a file. Check its mounts and disks");
     }
 
     private boolean mostPeersHangToo(Patient node) {

@@ -205,6 +205,7 @@ final class BodyBranches extends MapItems {
     /** Returns an ended item's result, or throws its exception. */
     @Nullable
     Object deliver(int index, UserStrand parent) {
+        Permit.stopIfAbandoned(parent);
         if (index % LOOK_AHEAD == 0) {
             lookAhead(index);
         }

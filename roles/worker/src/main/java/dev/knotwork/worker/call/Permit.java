@@ -25,7 +25,7 @@ final class Permit implements DoorPermits.Taker, Strand.Awaited {
         frame = strand.frame;
     }
 
-    /** Waits for one, if the strand's function needs one. If its attempt is abandoned meanwhile, it goes on without. */
+    /** Waits for one, if the strand's function needs one. If its attempt is abandoned meanwhile, it returns without. */
     static void take(UserStrand strand) {
         Function function = strand.function;
         DoorPermits.Door door = function == null ? null : function.door;
@@ -40,6 +40,21 @@ final class Permit implements DoorPermits.Taker, Strand.Awaited {
         strand.permit = permit;
         strand.lane.postAtOnce(strand.slotIndex, _ -> permits.take(permit));
         strand.await(permit);
+    }
+
+    /**
+     * Comes between {@link #take} and the door's own code, which must not go on without one. A holder of a lock has kept its own, and
+     * an initializer runs to its end.
+     */
+    static void stopIfAbandoned(UserStrand strand) {
+        Function function = strand.function;
+        if (function != null
+                && function.door != null
+                && strand.frame.isClosed()
+                && !strand.holdsLock()
+                && strand.initializers == 0) {
+            throw Stopped.in(strand);
+        }
     }
 
     /** Gives back the one that it has taken since it had this one, or none. */

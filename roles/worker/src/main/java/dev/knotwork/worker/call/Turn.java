@@ -79,6 +79,7 @@ final class Turn {
         itemHasWaited = false;
         strand.place = new ItemOrder.Place(branches.order, index);
         try {
+            Permit.stopIfAbandoned(strand);
             Object result = batch.run(index);
             // An item that was stopped runs again, so nothing that was thrown through it counts.
             if (strand.taint != null && result != Batch.STOPPED) {

@@ -74,6 +74,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
                 CallTimes.waited(strand, since, function, outcome);
                 strand.awaitRoom();
                 Permit.take(strand);
+                Permit.stopIfAbandoned(strand);
                 return outcome;
             } else if (strand.isAheadOfFork()) {
                 wait.frame.willLeaveCalls();

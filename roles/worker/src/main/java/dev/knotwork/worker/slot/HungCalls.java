@@ -1,5 +1,6 @@
 package dev.knotwork.worker.slot;
 
+import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.protocol.NodeMessage.Hung;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the calls that hang in a native method, as on a mount that no longer answers. Only one thread may use it. */
 public final class HungCalls {
@@ -20,6 +22,7 @@ public final class HungCalls {
     private static final Set<String> PATH_CLASSES = Set.of("sun.nio.fs.UnixNativeDispatcher", "java.io.UnixFileSystem");
 
     private static final String OPEN_METHOD = "open0";
+    private static final String CACHE_PACKAGE = CodeCache.class.getPackageName() + ".";
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** For how long a strand's slot has had this total of CPU. */
@@ -51,10 +54,19 @@ public final class HungCalls {
             still.put(strand, new Still(cpu, nanos));
             StackTraceElement[] stack = nanos < LEAST_NANOS ? new StackTraceElement[0] : own.stack();
             if (stack.length > 0 && stack[0].isNativeMethod()) {
-                hung.add(new Hung(strand.frame.runId(), strand.label(), nanos, takesPath(stack[0])));
+                hung.add(new Hung(strand.frame.runId(), strand.label(), nanos, isOnFile(stack)));
             }
         }
         return hung;
+    }
+
+    /** Whether a native method surely waits for a file system. What Knotwork itself reads or writes in its cache is no pipe. */
+    static boolean isOnFile(StackTraceElement[] stack) {
+        return takesPath(stack[0])
+                || Stream.of(stack)
+                        .filter(frame -> frame.getModuleName() == null)
+                        .limit(1)
+                        .anyMatch(frame -> frame.getClassName().startsWith(CACHE_PACKAGE));
     }
 
     private static boolean takesPath(StackTraceElement method) {

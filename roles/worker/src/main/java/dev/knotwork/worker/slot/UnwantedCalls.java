@@ -1,10 +1,12 @@
 package dev.knotwork.worker.slot;
 
 import dev.knotwork.code.hooks.StopCheck;
+import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.restart.Restart;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Stops code that still computes although nobody wants its result, as after a cancel.
@@ -70,6 +72,7 @@ public final class UnwantedCalls {
         }
         int count = looks.getOrDefault(attempt, 0) + (isOnSlot || !attempt.mustStop() ? 1 : 0);
         if (attempt.mustStop()) {
+            Optional.ofNullable(attempt.inputsIfAny()).ifPresent(CallInputs::killProcesses);
             if (unwanted && isOnSlot && count >= LOOKS_TO_RESTART) {
                 Restart.after(Restart.PLANNED);
             }

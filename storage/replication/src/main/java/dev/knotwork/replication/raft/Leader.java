@@ -29,6 +29,7 @@ final class Leader {
     private final Local local;
     private final Peer[] followers;
     private final HolderWatch holders;
+    private final long electedAt;
     private int successor = Raft.NOBODY;
     private long handOverBy;
 
@@ -70,7 +71,8 @@ final class Leader {
 
     Leader(Local local) {
         this.local = local;
-        holders = new HolderWatch(local.now());
+        electedAt = local.now();
+        holders = new HolderWatch(electedAt);
         followers = new Peer[local.members];
         Arrays.setAll(followers, Peer::new);
         local.others.forEach(seat -> send(followers[seat], List.of()));
@@ -98,7 +100,7 @@ final class Leader {
         if (local.witness && !isHandingOver()) {
             local.others.stream()
                     .filter(seat -> hasState(seat) && progress(seat).synced() == local.log.lastIndex())
-                    .filter(seat -> !isResting(seat) || local.others.stream().noneMatch(this::willBeFit))
+                    .filter(seat -> !isResting(seat) || !awaitsFitHolder())
                     .min(Comparator.comparing(this::isResting).thenComparing(local.placement::turn))
                     .ifPresent(this::beginHandOver);
         }
@@ -209,6 +211,12 @@ final class Leader {
             }
         }
         return held;
+    }
+
+    /** A holder whose disk hangs still answers, so the wait has a limit. */
+    private boolean awaitsFitHolder() {
+        return local.now() - electedAt < Timing.FIT_HOLDER_MILLIS
+                && local.others.stream().anyMatch(this::willBeFit);
     }
 
     /** Whether the seat could lead once it has the rest of this log. */

@@ -33,6 +33,9 @@ public final class Timing {
     /** A follower that has not synced within this time what was committed cannot be counted on. */
     static final int KEEP_UP_MILLIS = 5000;
 
+    /** How long a witness that leads waits for a sound holder to catch up, before it makes do with one that rests. */
+    static final int FIT_HOLDER_MILLIS = 2000;
+
     /** How often a member that waits for its peers asks them again. */
     static final int SURVEY_MILLIS = 100;
 

@@ -44,6 +44,16 @@ class StandInTest {
         assertThat(group.oracle.committed()).isGreaterThan(committed);
     }
 
+    @Test
+    void thatHolderLeadsIfTheLeaderIsLostAndTheThirdOnesDiskHangs() {
+        group.members.get(1).stalledUntil = Long.MAX_VALUE;
+        clock.pass(SECONDS);
+        group.members.get(0).downUntil = Long.MAX_VALUE;
+        group.members.get(0).crash();
+        clock.pass(8 * SECONDS);
+        assertThat(group.leader().map(leader -> leader.seat)).contains(2);
+    }
+
     private boolean getsData(int seat) {
         return !group.members.get(seat).disk.entries.getLast().headerOnly;
     }
