@@ -133,7 +133,7 @@ class ClusterMapTest extends OnSharedCluster {
                     cluster.map(upTo(400), i -> {
                         if (i == 0) throw new IllegalStateException();
                         mark(dir, "begun");
-                        work(200);
+                        Probe.await(dir, "never");
                         return i;
                     });
                 } catch (IllegalStateException expected) {

@@ -291,6 +291,9 @@ final class Starter {
 
     /** @param forced it is to begin however short memory is */
     void start(Task task, boolean forced) {
+        if (run.unwanted.dismisses(task)) {
+            return;
+        }
         Attempt frame = run.frameFor(task);
         frame.forced = forced;
         run.lane.start(frame, false);

@@ -2,11 +2,13 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
+import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.values.Key;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 
@@ -108,7 +110,9 @@ final class UnwantedWork {
         names.addAll(unwanted.keys());
         for (Attempt frame : List.copyOf(run.taskFrames)) {
             Request request = frame.requests();
-            if (request != null && drops(request)) {
+            if (!frame.closed && dismisses(Objects.requireNonNull(frame.task()))) {
+                calls.close(frame);
+            } else if (request != null && drops(request)) {
                 calls.refuse(request, Outcome.ABANDONED);
             }
         }
@@ -117,12 +121,22 @@ final class UnwantedWork {
         }
     }
 
+    /** Answers a top-level call if its client has taken it back, and returns whether it did. It may be a lambda, which makes no request. */
+    boolean dismisses(Task task) {
+        Ticket ticket = names.isEmpty() ? null : task.ticket();
+        if (ticket == null || !names.remove(ticket)) {
+            return false;
+        }
+        outbox.send(new WorkMessage.Answer(run.id, ticket, Outcome.ABANDONED.bytes), run);
+        return true;
+    }
+
     /**
-     * Whether this is the request of a task that has been taken back. A key counts once: if it is lent again and dropped
+     * Whether this is the request of a lent call that has been taken back. A key counts once: if it is lent again and dropped
      * in error, its lender takes it back in time.
      */
     boolean drops(Request request) {
         Task task = names.isEmpty() || !request.isForwarded() ? null : request.frame.task();
-        return task != null && names.remove(task.ticket() != null ? task.ticket() : request.key);
+        return task != null && task.ticket() == null && names.remove(request.key);
     }
 }
