@@ -69,6 +69,8 @@ final class MainWait {
         if (kept == null) {
             call.withdraw();
         } else if (!call.isDone()) {
+            kept.added();
+            call.whenDone(kept::ended);
             kept.afterwards(call::withdraw);
         }
     }

@@ -16,9 +16,28 @@ public final class KeptCalls {
 
     private volatile boolean areKept = true;
 
+    private volatile boolean hasAny;
+    private volatile boolean isAnyAnswered;
+
     KeptCalls() {}
 
-    /** Any thread may call this and the next. */
+    /** One more call is kept. Any thread may call this, and the other public methods. */
+    public void added() {
+        hasAny = true;
+    }
+
+    /** One of them has ended. */
+    public void ended() {
+        if (areKept) {
+            isAnyAnswered = true;
+        }
+    }
+
+    /** Ask once the first of their items has run in its turn. Had it needed its kept call, that would have ended. */
+    boolean seemStale() {
+        return hasAny && !isAnyAnswered;
+    }
+
     public boolean areKept() {
         return areKept;
     }
@@ -44,8 +63,13 @@ public final class KeptCalls {
         due.forEach(Runnable::run);
     }
 
+    /** Withdraws them after a time, or almost at once if they seem stale. */
     void withdrawAfter(long nanos) {
+        after(BranchLimits.STOP_AFTER.toNanos(), () -> after(seemStale() ? 0 : nanos, this::withdraw));
+    }
+
+    private static void after(long nanos, Runnable action) {
         CompletableFuture.delayedExecutor(nanos, TimeUnit.NANOSECONDS, Runnable::run)
-                .execute(this::withdraw);
+                .execute(action);
     }
 }

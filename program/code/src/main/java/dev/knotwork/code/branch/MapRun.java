@@ -100,7 +100,10 @@ final class MapRun {
             String unstarted = started.trial.unstarted.get(results.size() - started.first);
             boolean isNew =
                     unstarted != null && classes.size() < BranchLimits.MOST_CLASS_STARTS && classes.add(unstarted);
-            trials -= started.hasRepaidWait ? 1 : 0;
+            if (started.followsStaleCalls() && vainNanos > 0) {
+                return; // Its own are probably stale too, and so would the next trial's be.
+            }
+            trials -= started.hasRepaidWait() ? 1 : 0;
             if (trials >= BranchLimits.MOST_TRIALS + classes.size()
                     || results.size() == size
                     || !items.iterator.hasNext()) {
@@ -218,8 +221,7 @@ final class MapRun {
         private long patience;
         private int unended = size;
 
-        /** Its items have shown that the trial before it was only too impatient. */
-        private boolean hasRepaidWait;
+        private long nanosToStop;
 
         Tried(int first) {
             this.first = first;
@@ -298,10 +300,20 @@ final class MapRun {
         }
 
         @Override
-        public long patience(long nanosToStop) {
-            hasRepaidWait = earlierVainNanos > 0 && nanosToStop >= earlierVainNanos;
-            patience = BranchLimits.patience(earlierVainNanos + nanosToStop);
+        public long patience(long nanos) {
+            nanosToStop = nanos;
+            // Behind stale calls, its time was mostly a wait for a slot.
+            patience = BranchLimits.patience(followsStaleCalls() ? 0 : earlierVainNanos + nanos);
             return patience;
+        }
+
+        boolean followsStaleCalls() {
+            return earlierCalls != null && earlierCalls.seemStale();
+        }
+
+        /** Whether its items have shown that the trial before it was only too impatient. */
+        boolean hasRepaidWait() {
+            return earlierVainNanos > 0 && nanosToStop >= earlierVainNanos && !followsStaleCalls();
         }
 
         @Override

@@ -3,7 +3,6 @@ package dev.knotwork.worker.call;
 import dev.knotwork.code.branch.KeptCalls;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where the items of one {@link BodyBranches} stand in plain Java's order. Any thread may ask. */
@@ -89,9 +88,9 @@ final class ItemOrder {
 
     /** See {@link dev.knotwork.worker.core.Request#keeper}. */
     @Nullable
-    BooleanSupplier keeper() {
+    KeptCalls keeper() {
         KeptCalls calls = kept;
-        return calls != null ? calls::areKept : outer == null ? null : outer.order.keeper();
+        return calls != null ? calls : outer == null ? null : outer.order.keeper();
     }
 
     boolean isWithdrawn(int index) {

@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.worker.core.Callee;
@@ -7,7 +8,6 @@ import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.core.Request;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the items of one {@link Turn} end with. No thread waits for any of them. */
@@ -110,7 +110,7 @@ final class TailCalls extends ItemRows {
         }
 
         @Override
-        protected @Nullable BooleanSupplier keeper() {
+        protected @Nullable KeptCalls keeper() {
             return branches.order.keeper();
         }
 

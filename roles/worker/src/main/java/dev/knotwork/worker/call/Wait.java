@@ -1,5 +1,6 @@
 package dev.knotwork.worker.call;
 
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.values.Key;
 import dev.knotwork.worker.core.Attempt;
 import dev.knotwork.worker.core.AttemptHost;
@@ -9,7 +10,6 @@ import dev.knotwork.worker.slot.Inbox;
 import dev.knotwork.worker.slot.Strand;
 import dev.knotwork.worker.slot.Tally;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request that the calling strand waits for. */
@@ -150,7 +150,7 @@ final class Wait extends Request implements Strand.Awaited, Inbox.News {
     }
 
     @Override
-    protected @Nullable BooleanSupplier keeper() {
+    protected @Nullable KeptCalls keeper() {
         return place == null || waiter.runsCallee() ? null : place.order().keeper();
     }
 

@@ -1,7 +1,7 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.values.Key;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One frame's wish for the outcome of one call. It is answered exactly once. */
@@ -122,8 +122,8 @@ public abstract class Request {
         return false;
     }
 
-    /** For one that is withdrawn, but will probably be made again: says whether its call is still to go on. */
-    protected @Nullable BooleanSupplier keeper() {
+    /** For one that is withdrawn, but will probably be made again: what keeps its call going. */
+    protected @Nullable KeptCalls keeper() {
         return null;
     }
 

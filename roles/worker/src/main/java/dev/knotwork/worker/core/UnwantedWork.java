@@ -1,5 +1,6 @@
 package dev.knotwork.worker.core;
 
+import dev.knotwork.code.branch.KeptCalls;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
@@ -10,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 
 /** Stops the calls of one run that were started ahead of a turn that never came, here and wherever they were lent. */
 final class UnwantedWork {
@@ -48,9 +48,10 @@ final class UnwantedWork {
     }
 
     private void keepCall(Request request) {
-        BooleanSupplier keeper = request.keeper();
+        KeptCalls keeper = request.keeper();
         if (keeper != null && request.call != null) {
             Request standIn = new StandIn(request, keeper);
+            keeper.added();
             standIn.charge();
             calls.openNow(standIn);
         }
@@ -58,9 +59,9 @@ final class UnwantedWork {
 
     /** Waits for a call in the place of a request that was withdrawn, as a foreseen one would. */
     private static final class StandIn extends Request {
-        private final BooleanSupplier keeper;
+        private final KeptCalls keeper;
 
-        StandIn(Request withdrawn, BooleanSupplier keeper) {
+        StandIn(Request withdrawn, KeptCalls keeper) {
             super(withdrawn.frame, withdrawn.callee, withdrawn.key, withdrawn.arguments);
             diversion = withdrawn.diversion;
             this.keeper = keeper;
@@ -73,7 +74,7 @@ final class UnwantedWork {
 
         @Override
         protected boolean isWithdrawn() {
-            return !keeper.getAsBoolean();
+            return !keeper.areKept();
         }
 
         @Override
@@ -87,7 +88,9 @@ final class UnwantedWork {
         }
 
         @Override
-        protected void answer(Outcome outcome) {}
+        protected void answer(Outcome outcome) {
+            keeper.ended();
+        }
     }
 
     /** Nothing here waits for a call that was lent. */
