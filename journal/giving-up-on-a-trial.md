@@ -40,7 +40,8 @@ The next trial's patience is twice the sum of the wait in vain and its own time 
 | --- | --- |
 | Until the map ends | If the first item only sets something up, every kept call is stale. They would hold all slots, and the sound second trial would go one call at a time on a reserve. |
 | For a fixed time after giving up | Kept calls fill the window, so the next trial's lambdas get no turn to ask for them again, and sound calls would be stopped. |
-| **For one patience after the next trial's first item has ended** | Chosen. A sound call has by then had as long as that item's. |
+| For one patience after the next trial's first item has ended | It was the first version. A tester gave it 40 items that each need the last one's result, and never end without it. The map went from 22 s to 70 s. Each sound item waited for a reserve behind the stale calls, and that wait passed for a long call, which earned more patience and free trials. |
+| **The same, unless none of them has ended by then** | Chosen. That item was in its turn, so its kept call would have ended if it had been the right one. The calls then go at once, and a second such trial is the map's last. The tester's script then took 30 s on busy cores, with its cluster's start, in one run. |
 
 On a worker, a request that nobody waits for stands in for each withdrawn one. The other way was to leave the request open and wake only its thread. That would have needed a second kind of withdrawal through nested maps, whose tail calls have no threads.
 

@@ -18,7 +18,7 @@
 3. Such a map stays in the agenda as waiting for memory. Every turn looks at the next eight, and the run asks for a collection as it does for other work that waits for memory.
 4. Each shape takes the verdict on the one before it.
 
-**Cost.** A lambda that never ends on stale values now costs 1, 2 and 4 s in three trials, where it cost 1 s in each. Calls from stale values keep their slots for about 2 s longer.
+**Cost.** Calls from stale values keep their slots until the next item has run in its turn. The first version kept them for longer, and a tester found that it took a map of 40 such items from 22 s to 70 s. The design entry has that. Both cases and their controls passed on the first version, and were not run again.
 
 **Tests.** `StoppedMapsTest`, in `main` and in a function. Five of its six tests of the bug failed without the fix. The late item in a function passed there too, which is not explained. Its other two tests guard the fix against stale calls.
 `AgendaTest` has the third cause.
