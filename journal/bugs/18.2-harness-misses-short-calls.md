@@ -19,7 +19,7 @@ Both ran on four busy cores, where P4 broke in both, even before the first fault
 | `Dealings` | It excuses a dropped call only if a leader's list has omitted its run, and no longer for a hub's own omission. |
 | `Flood`, `BOOK` and `QUERY`, the deadlock through a permit | They were [restored](../upkeep-in-the-harness.md) before. **The harness still does not count overlaps of `atOnce`.** |
 | `RetentionTest` with `retain` in place of `drop` | Tried, and left out. It had not seen its eight copies of the program after five minutes. By reading, `retain` no longer outdates a copy. |
-| `ClusterMapTest` | A gate replaced its sleep, and [found a hang](withdrawn-lambda-keeps-slot.md). |
+| `ClusterMapTest` | It has a gated case beside its sleeping one, which [found a hang](withdrawn-lambda-keeps-slot.md). |
 | Eleven classes with a deadline or an exact count | They have cores of their own, in the `timed` stage. No assertion changed. `HalfMadeCachesTest` keeps its sleeps. |
 
 **Not done.** `follower-keeps-loser` was not tried with the tokens. `--drives` was not run, with or without its plants, and neither was `--full`.

@@ -1,6 +1,6 @@
 # A client's withdrawn lambdas kept their slots
 
-**Found by** a developer (a model), who put a gate in place of the sleep in `ClusterMapTest.aMapThatHasFailedLeavesNoCallsToRun`. The test then hung.
+**Found by** a developer (a model), who tried a gate in place of the sleep in `ClusterMapTest.aMapThatHasFailedLeavesNoCallsToRun`. The test then hung.
 
 **How it showed.** The first item of a `Cluster.map` threw, and the client caught that. The later items, which plain Java never reaches, did not end. The client's next call waited behind them for good.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Such a lambda is stopped after 1.5 s, like any unwanted call. If it has used a cache, its worker loads the program again.
 
-**Test.** That one, whose later items now never end. It hung for its five minutes without the fix. No new tester has tried this fix.
+**Test.** That one, which now also has later items that never end. It hung for its five minutes without the fix. No new tester has tried this fix.

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code Cluster.map} gives what its calls would give one by one, or an error. */
 class ClusterMapTest extends OnSharedCluster {
@@ -125,21 +127,23 @@ class ClusterMapTest extends OnSharedCluster {
         assertThat(client(cluster, program).await().output()).isEqualTo("7777 stopped");
     }
 
-    @Test
-    void aMapThatHasFailedLeavesNoCallsToRun() throws Exception {
+    /** Items that end would be counted, and those that do not would keep the next call from a slot. */
+    @ParameterizedTest
+    @ValueSource(strings = {"work(200)", "Probe.await(dir, \"never\")"})
+    void aMapThatHasFailedLeavesNoCallsToRun(String wait) throws Exception {
         printed("""
                 String dir = "%s";
                 try {
                     cluster.map(upTo(400), i -> {
                         if (i == 0) throw new IllegalStateException();
                         mark(dir, "begun");
-                        Probe.await(dir, "never");
+                        %s;
                         return i;
                     });
                 } catch (IllegalStateException expected) {
                     cluster.call(() -> 1);
                 }
-                """.formatted(dir));
+                """.formatted(dir, wait));
         assertThat(marks(dir, "begun")).isLessThan(300);
     }
 
