@@ -90,6 +90,7 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | [containing-failures](containing-failures.md), [doors-at-once](doors-at-once.md) | A proven harm is kept as a first answer, and a permit is a claim. | Yes |
 | [blame-on-evidence](blame-on-evidence.md) | What each kind of loss counts for against a call | Yes |
 | [backups-that-last](backups-that-last.md) | Names that are never reused, a revision to undo with, a past for each restore, and a schedule that `health` knows | Yes |
+| [losses-that-were-admitted](losses-that-were-admitted.md) | What became of each loss that earlier entries admitted | Yes |
 | [frozen-keys](frozen-keys.md) | The releases' own folders guard the keys of first answers. A moved key is tried, or its call refused. | Yes |
 | [backups](backups.md), [ten-nights](ten-nights.md) | Pinned checkpoints with later orders, and the first weeks | Yes |
 | [levels](levels.md), [moving-a-coordinator](moving-a-coordinator.md) | Two releases on one cluster, moves and zones | Yes |

@@ -27,7 +27,7 @@ A restored cluster cannot know whether it is a rehearsal, and a real one must be
 
 1. It asks the machines that the latest backup came from. If they still lead that past, it is refused.
 2. It is refused if the earlier past has been backed up since its own first backup. The real schedule brings that about within seconds.
-3. Its backups displace only its own. The others go after 30 days, since after a real restore they would otherwise stay for good.
+3. Its backups displace only its own. That ends 30 days after the restore, since after a real one the others would stay for good. We first counted those days from each backup, and a tester saw that `--keep 90` then lost 60 backups at once.
 
 ## A place that was full
 
@@ -59,4 +59,10 @@ The answer to a report has the machines' addresses, which is how the command fol
 | A place that is not mounted looks empty. | Fixed. A schedule that has made a backup fails there, and does not begin anew on the bare folder. |
 | A backup by hand prunes to two. | Fixed. The place remembers `--keep`. |
 | A queued `forget` runs only after the restored cluster serves. | It stays so. Its command had not returned, and the original served meanwhile too. |
+| `restore` prints an `up` that the folder's `cluster.json` refuses. | Fixed. It gives that file the backup's shape. |
+| After a restore at new addresses, a move back to an earlier one goes astray. | Fixed. A place that the history names gets the address of its last move (`StripesTest`). |
 | A store that closes before it has read a write hides its status. | It is repeated as a passing fault, and the error is still the socket's. |
+
+## What was run on the last change
+
+`breaker`'s case `mending-prunes-kept-backups` failed at 73a7be9d and passes now. We ran no other tester's case, and timed nothing. The last run of `BackupTest` was cut off by our own limit of 130 s, after one test had passed and none had failed.

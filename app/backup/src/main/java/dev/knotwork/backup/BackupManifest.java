@@ -43,7 +43,9 @@ public record BackupManifest(
     /** The copy of the control group, which holds every order that was given by that time. */
     public record Orders(long millis, String mark, Copy control) {
         boolean hasSameDiscards(Orders other) {
-            return Outlook.discardsIn(mark).equals(Outlook.discardsIn(other.mark));
+            String own = Outlook.discardsIn(mark);
+            String others = Outlook.discardsIn(other.mark);
+            return own.isEmpty() || others.isEmpty() || own.equals(others); // An earlier release does not tell.
         }
     }
 

@@ -2,14 +2,16 @@ package dev.knotwork.backup;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.knotwork.store.forget.Mending;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Removes from a place what no backup needs. Whoever prunes has written the latest manifest, and removes nothing that has a
@@ -18,7 +20,7 @@ import java.util.function.Predicate;
 record Pruning(BackupList catalog) {
     private static final int USUALLY_KEPT = 2;
 
-    /** A restored cluster may be a rehearsal, so the backups from before it make no way for its own until they are this old. */
+    /** A restored cluster may be a rehearsal, so the backups from before it make no way for its own until both are this old. */
     private static final Duration OTHER_PASTS_STAY = Duration.ofDays(30);
 
     /** Keeps a backup's first revision, the last before a forget or a drop, and the last two, since somebody may be reading one. */
@@ -35,15 +37,21 @@ record Pruning(BackupList catalog) {
     /** @param keep how many backups of its past stay with it. If it is empty, no fewer do than a command was last told. */
     void backupsBefore(BackupManifest added, OptionalInt keep) throws IOException {
         int count = keep.isPresent() ? remember(keep.getAsInt()) : usualCount();
-        List<BackupManifest> kept = new ArrayList<>();
-        for (BackupManifest backup : catalog.sound()) {
-            if (backup.number() <= added.number()
-                    && (backup.mended() == added.mended()
-                            ? count-- > 0
-                            : added.begunMillis() - backup.begunMillis() < OTHER_PASTS_STAY.toMillis())) {
-                kept.add(backup);
-            }
-        }
+        List<BackupManifest> all = catalog.sound().stream()
+                .filter(backup -> backup.number() <= added.number())
+                .toList();
+        long recently = added.begunMillis() - OTHER_PASTS_STAY.toMillis();
+        boolean isNewPast = Mending.beganMillis(added.mended()) > recently;
+        List<BackupManifest> kept = Stream.of(
+                        all.stream().limit(count),
+                        all.stream()
+                                .filter(backup -> backup.mended() == added.mended())
+                                .limit(count),
+                        all.stream()
+                                .filter(backup -> backup.mended() != added.mended())
+                                .filter(backup -> isNewPast || backup.begunMillis() > recently))
+                .flatMap(Function.identity())
+                .toList();
         Set<Integer> numbers = kept.stream().map(BackupManifest::number).collect(toSet());
         Set<String> named = kept.stream()
                 .flatMap(BackupManifest::shardPieces)

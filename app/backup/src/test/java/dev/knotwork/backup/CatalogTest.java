@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.store.forget.Mending;
 import dev.knotwork.values.DamagedDataException;
 import dev.knotwork.values.FileCheck;
 import java.io.IOException;
@@ -189,12 +190,32 @@ class CatalogTest {
         add(1);
         add(2);
         for (int number = 3; number <= 6; number++) {
-            BackupManifest backup =
-                    manifest(number, 7, Duration.ofDays(number == 6 ? 31 : 1).toMillis());
+            BackupManifest backup = manifest(
+                    number,
+                    7,
+                    Mending.beganMillis(7)
+                            + Duration.ofDays(number == 6 ? 31 : 1).toMillis());
             assertThat(catalog.add(backup)).isTrue();
             pruning.backupsBefore(backup, OptionalInt.of(1));
 
             assertThat(catalog.revisions()).containsOnlyKeys(number == 6 ? List.of(6) : List.of(1, 2, number));
+        }
+    }
+
+    @Test
+    void oldBackupsOutlastARestoreAndThenGoOnlyAsKeepSays() throws IOException {
+        add(1);
+        add(2);
+        long past = 1_000_000L << Integer.SIZE;
+        List<List<Integer>> kept = List.of(List.of(1, 2, 3), List.of(1, 2, 3, 4), List.of(3, 4, 5));
+        for (int number = 3; number <= 5; number++) {
+            long begun = Mending.beganMillis(past)
+                    + Duration.ofDays(number == 5 ? 31 : 1).toMillis();
+            BackupManifest backup = manifest(number, past, begun);
+            assertThat(catalog.add(backup)).isTrue();
+            pruning.backupsBefore(backup, OptionalInt.of(3));
+
+            assertThat(catalog.revisions()).containsOnlyKeys(kept.get(number - 3));
         }
     }
 

@@ -3,14 +3,18 @@ package dev.knotwork.client;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.inputs.Footnote;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.Parking;
 import dev.knotwork.values.call.ContainedCall;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.HeldNames;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -23,6 +27,8 @@ public final class ContainedFailures {
 
     private static final int MOST_COUNTED = 100_000;
 
+    private static final int DOUBT_SECONDS = 2;
+
     private final Set<Key> keys = ConcurrentHashMap.newKeySet();
     private volatile boolean hasOthers;
 
@@ -31,7 +37,7 @@ public final class ContainedFailures {
             hasOthers = true;
         }
         if (keys.size() < MOST_COUNTED) {
-            keys.addAll(ofAnswer);
+            ofAnswer.stream().filter(keys::add).forEach(HeldNames::hold);
         }
     }
 
@@ -57,15 +63,20 @@ public final class ContainedFailures {
         }
         List<Key> shown = all.subList(0, Math.min(all.size(), MOST_LISTED));
         Map<Key, ContainedCall> calls = new HashMap<>();
-        for (Key key : shown) {
+        List<CompletableFuture<Boolean>> held =
+                shown.stream().map(key -> isHeld(key, chunks)).toList();
+        for (int i = 0; i < shown.size(); i++) {
             try {
-                calls.put(key, ContainedCall.read(key, chunks.forReports()));
-            } catch (KnotworkException forgotten) {
-                out.accept("  One that can no longer be shown. " + forgotten.getMessage());
-                // Each that has been forgotten too would be waited for as long.
-                shown.stream().skip(calls.size() + 1L).forEach(unread -> out.accept("  Not read: " + unread + SUFFIX));
-                break;
+                if (Parking.join(held.get(i))) {
+                    calls.put(shown.get(i), ContainedCall.read(shown.get(i), chunks.forReports()));
+                }
+            } catch (KnotworkException _) {
+                break; // The cluster is out of reach, so each of the rest would be waited for as long.
             }
+        }
+        if (calls.size() < shown.size()) {
+            out.accept("  " + (shown.size() - calls.size())
+                    + " that can no longer be shown, since the cluster has not sent the record.");
         }
         calls.entrySet().stream()
                 .sorted(Comparator.comparing(each -> each.getValue().describe()))
@@ -73,5 +84,17 @@ public final class ContainedFailures {
                     out.accept("  " + each.getValue().describe());
                     out.accept("    " + replay.apply(each.getKey(), each.getValue()));
                 });
+    }
+
+    /** A read waits long for content that is gone. The quick question also says no to what a running forget has yet to keep. */
+    private static CompletableFuture<Boolean> isHeld(Key key, ChunkStore chunks) {
+        return chunks.has(key)
+                .thenCompose(isSure -> isSure
+                        ? CompletableFuture.completedFuture(true)
+                        : chunks.read(key)
+                                .thenApply(_ -> true)
+                                .completeOnTimeout(false, DOUBT_SECONDS, TimeUnit.SECONDS))
+                .orTimeout(RunEndpoint.GIVE_UP_NANOS, TimeUnit.NANOSECONDS)
+                .exceptionally(_ -> false);
     }
 }

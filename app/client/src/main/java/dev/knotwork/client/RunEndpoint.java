@@ -54,6 +54,7 @@ public final class RunEndpoint implements Endpoint {
     private final long run;
     private final Consumer<String> notices;
     final ContainedFailures contained = new ContainedFailures();
+    final FreedAnswers freed;
     private final Uplink uplink;
     private final Chunks chunks;
     private final CensusResponder census;
@@ -99,6 +100,8 @@ public final class RunEndpoint implements Endpoint {
         announcement = new Announcement(loop, uplink, open);
         transfers = new Transfers(loop, chunks, announcement::request);
         questions = new Questions(uplink);
+        freed = new FreedAnswers(
+                retirements::get, reply -> askThroughOutage(SaltLease.QUERY, List.of(), reply), this::answer, notices);
         outage = new Outage(notices, progress);
         jobs = new Jobs(run);
         arrivals = new Arrivals(loop, jobs);
@@ -308,8 +311,8 @@ public final class RunEndpoint implements Endpoint {
                 census.answer(from, round, jobs.isEmpty());
                 uplink.received(from, round);
             }
-            case WorkMessage.Answer answer when answer.run() == run -> answer(List.of(answer));
-            case WorkMessage.Answers block when block.run() == run -> answer(block.answers());
+            case WorkMessage.Answer answer when answer.run() == run -> freed.received(List.of(answer));
+            case WorkMessage.Answers block when block.run() == run -> freed.received(block.answers());
             case KeyMessage about -> {
                 shardHeardAt = loop.now();
                 chunks.received(about);
@@ -416,7 +419,7 @@ public final class RunEndpoint implements Endpoint {
         Span latest = null;
         int count = 0;
         for (WorkMessage.Answer answer : answers) {
-            byte[] outcome = Footnote.confirmed(answer.outcome());
+            byte[] outcome = Footnote.confirmed(freed.checked(answer.outcome()));
             Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(outcome));
             List<Key> restsOn = Footnote.containedIn(answer.outcome());
             if (!restsOn.isEmpty() && part instanceof TopLevelCall call && call.isEarly) {

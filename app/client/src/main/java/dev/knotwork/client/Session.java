@@ -112,6 +112,11 @@ public final class Session implements AutoCloseable {
         return endpoint.contained;
     }
 
+    /** Says that all its answers go to one {@code main}, so they must agree with each other. */
+    public void feedOneProgram() {
+        endpoint.freed.feedsOneProgram = true;
+    }
+
     /** Says that the program ends before this session, so that content which it has read need not be kept. */
     public void outlastProgram() {
         endpoint.chunks().closesEarly = false;

@@ -2,13 +2,15 @@ package dev.knotwork.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.knotwork.KnotworkException;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.ChunkStore;
+import dev.knotwork.values.content.HeldNames;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ContainedFailuresTest {
     private final List<Key> reads = new ArrayList<>();
@@ -17,7 +19,7 @@ class ContainedFailuresTest {
         @Override
         public CompletableFuture<byte[]> read(Key key) {
             reads.add(key);
-            return CompletableFuture.failedFuture(new KnotworkException("It is gone."));
+            return new CompletableFuture<>();
         }
 
         @Override
@@ -32,15 +34,27 @@ class ContainedFailuresTest {
     };
 
     @Test
-    void onlyOneForgottenFailureIsWaitedFor() {
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void noForgottenFailureIsWaitedFor() {
         ContainedFailures failures = new ContainedFailures();
         failures.add(List.of(new Key(1, 1), new Key(2, 2), new Key(3, 3)));
         List<String> lines = new ArrayList<>();
 
         failures.list(forgotten, lines::add);
 
-        assertThat(reads).containsExactly(new Key(1, 1));
-        assertThat(lines)
-                .endsWith("  Not read: " + new Key(2, 2) + ".contained", "  Not read: " + new Key(3, 3) + ".contained");
+        assertThat(reads).hasSize(3);
+        assertThat(lines.getLast()).startsWith("  3 that can no longer be shown");
+    }
+
+    @Test
+    void aCensusHearsOfTheirRecords() {
+        ContainedFailures failures = new ContainedFailures();
+        failures.add(List.of(new Key(4, 4)));
+
+        try (HeldNames.Recording census = HeldNames.record()) {
+            assertThat(census.takeNew()).contains(new Key(4, 4));
+        } finally {
+            Reference.reachabilityFence(failures);
+        }
     }
 }

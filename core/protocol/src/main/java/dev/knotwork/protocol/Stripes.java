@@ -2,6 +2,7 @@ package dev.knotwork.protocol;
 
 import dev.knotwork.KnotworkException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -50,9 +51,16 @@ public record Stripes(List<Address> machines, int count, int shardsEach, List<Mo
             return this;
         }
         List<Address> moved = new ArrayList<>(machines);
+        Set<Integer> named = new HashSet<>();
         for (Moved move : history) {
-            if (move.place() < moved.size() && moved.get(move.place()).equals(move.from())) {
-                moved.set(move.place(), move.to());
+            int place = move.place();
+            if (place < moved.size() && machines.get(place).equals(move.from())) {
+                named.add(place);
+            }
+            // A restore at new addresses leaves a gap between two moves, so the later need not begin where the earlier
+            // ended.
+            if (named.contains(place)) {
+                moved.set(place, move.to());
             }
         }
         return new Stripes(moved, count, shardsEach, List.copyOf(history));

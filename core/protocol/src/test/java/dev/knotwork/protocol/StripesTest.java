@@ -28,6 +28,18 @@ class StripesTest {
     }
 
     @Test
+    void aMachineThatWasRestoredElsewhereMayMoveBackToItsFirstAddress() {
+        List<Address> all = Address.parseAll("a:1,b:1,x:1");
+        List<Stripes.Moved> history =
+                List.of(new Stripes.Moved(0, all.get(0), all.get(1)), new Stripes.Moved(0, all.get(2), all.get(0)));
+
+        for (Address listed : List.of(all.get(0), all.get(2))) {
+            assertThat(Stripes.single(List.of(listed), 1).after(history).machines())
+                    .containsExactly(all.get(0));
+        }
+    }
+
+    @Test
     void everyStripeHasEachStoreOnce() {
         for (int count = 1; count <= Stripes.MAX_COUNT; count++) {
             Stripes stripes = stripes(count);

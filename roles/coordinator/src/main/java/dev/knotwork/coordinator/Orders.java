@@ -176,6 +176,7 @@ final class Orders implements Endpoint {
         } else if (verb.equals(ClockReader.VERB)) {
             return Optional.of(System.currentTimeMillis());
         } else if (verb.equals(StripeRoom.VERB)) {
+            var _ = pins.sweep();
             return Optional.of(dir.toFile().getUsableSpace());
         } else if (verb.equals(Leaders.EPOCHS)) {
             return askControl(Control::epochs);

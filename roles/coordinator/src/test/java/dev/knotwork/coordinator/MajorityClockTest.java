@@ -42,6 +42,14 @@ class MajorityClockTest {
     }
 
     @Test
+    void oneClockThatIsAheadOfTheRestOfABareMajorityDatesNothing() {
+        hear(TRUE, TRUE + 365 * DAY);
+
+        assertThat(clock.isAgreed()).isFalse();
+        assertThat(clock.forDating().millis()).isEqualTo(TRUE);
+    }
+
+    @Test
     void clocksThatWereNeverWrongTogetherAreNoMajority() {
         hear(TRUE, TRUE, TRUE, TRUE);
         clock.heard(0, TRUE + DAY);

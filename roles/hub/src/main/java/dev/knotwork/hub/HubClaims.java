@@ -271,7 +271,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** The content that is named by the values that wait here to be saved. */
     List<Key> namesInUnsaved() {
         return unsavedValues()
-                .flatMap(value -> Content.namedBy(value).stream())
+                .flatMap(value -> Content.keptFor(value).stream())
                 .distinct()
                 .toList();
     }

@@ -5,6 +5,7 @@ import static dev.knotwork.store.Samples.value;
 import static dev.knotwork.store.Trees.assertWhole;
 import static dev.knotwork.store.Trees.tree;
 import static dev.knotwork.values.content.Recomputable.marked;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,9 @@ import dev.knotwork.store.forget.ShardOrder;
 import dev.knotwork.store.log.Log;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Content;
+import dev.knotwork.values.content.Origins;
 import dev.knotwork.values.content.Signpost;
+import dev.knotwork.values.content.Stamped;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -65,6 +68,20 @@ class ForgetTest {
         assertThat(total.freedContentBytes()).isGreaterThan(600_000);
         assertThat(shards.records()).isZero();
         assertThat(shards.store(0).wantsCheckpoint()).isTrue();
+    }
+
+    @Test
+    void whatAYoungResultOnlyCitesStaysToo() throws IOException {
+        Key record = Content.namedBy(old).getFirst();
+        byte[] footnote = ("names 0a\0" + Stamped.CITATION + record + "\0").getBytes(UTF_8);
+        byte[] noted = Origins.UNKNOWN.around(Stamped.withAssumptions(new byte[] {0x20, 7}, footnote));
+        shards.save(YOUNG, marked(Stamped.wrap(noted, new byte[] {1})));
+        shards.now += 1_000;
+
+        shards.forget(1_500);
+
+        assertThat(shards.get(OLD)).isNull();
+        assertWhole(shards, old);
     }
 
     @Test

@@ -3,11 +3,14 @@ package dev.knotwork.tests;
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import probe.Probe;
 
 /** What was made from a dropped or forgotten result goes with it, or is refused. No other first answer goes. */
 class DependantsTest extends OnSharedCluster {
@@ -79,6 +82,43 @@ class DependantsTest extends OnSharedCluster {
         cluster.knotwork("forget", "--first-answers", "--older-than=0s").await().output();
 
         assertThat(cluster.run(program, "second")).isEqualTo("true");
+    }
+
+    @Test
+    void neitherACallNorAMainMixesAFreedFirstAnswerWithItsSuccessor(@TempDir Path dir) throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static long rate() { return new Random().nextLong(); }
+                @Knot static long hedge(String dir, String way, long position) {
+                    Probe.mark(dir, "hedging");
+                    Probe.await(dir, "forgotten");
+                    return position | 1;
+                }
+                @Knot static long leg(long amount) { return amount == 0 ? 0 : rate(); }
+                @Knot static long net(String dir) { long position = leg(2); return position - leg(hedge(dir, "call", position)); }
+
+                public static void main(String[] args) {
+                    String dir = args[0];
+                    if (args[1].equals("call")) {
+                        System.out.print(net(dir));
+                    } else {
+                        long position = leg(4);
+                        System.out.print(position - leg(hedge(dir, "main", position) + 2));
+                    }
+                }
+                """);
+        try (TestCluster own = TestCluster.start("--coordinators=1", "--workers=1", "--slots=4")) {
+            List<Command> runs = List.of(
+                    own.knotwork("run", program.jar(), dir, "call"), own.knotwork("run", program.jar(), dir, "main"));
+            Snippets.awaitMarks(dir, "hedging", 2);
+
+            own.knotwork("forget", "--first-answers", "--older-than=0s").await().output();
+            Probe.save("" + dir, "forgotten", "");
+
+            for (Command run : runs) {
+                assertThat(run.await().err()).contains("could mix old and new");
+            }
+            assertThat(own.run(program, dir, "call")).isEqualTo("0");
+        }
     }
 
     /** An ordinary draw between two first answers would be made again, while the upper one kept the old draw. */

@@ -128,6 +128,18 @@ record ClusterFile(
         return layOut(dir, counts, heap, basePort, List.of());
     }
 
+    /** This file with the coordinators, stripes and shards that a restore has made. */
+    ClusterFile withCoordinatorsOf(ClusterShape shape, Path dir) {
+        Counts counts = new Counts(
+                requireNonNull(shape.coordinators),
+                requireNonNull(shape.stripes),
+                requireNonNull(shape.shards),
+                count(Role.HUB),
+                count(Role.WORKER),
+                slots);
+        return layOut(dir, counts, workerHeap, basePort, nodes).withPidsOf(this);
+    }
+
     private record Counts(int coordinators, int stripes, int shards, int hubs, int workers, int slots) {
         int ports() {
             return (coordinators * stripes + hubs) * Ports.PER_NODE;

@@ -99,12 +99,14 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Lets {@link #up} start coordinators whose folders have been restored here, unless the folder lists a cluster already. */
+    /** Lets {@link #up} start coordinators whose folders have been restored here. Any other nodes that the folder lists stay. */
     public void adopt(ClusterShape shape) throws IOException {
         try (var _ = lock()) {
-            if (ClusterFile.read(dir) == null) {
-                ClusterFile.plan(dir, shape, null, MachineShares.here()).write(dir);
-            }
+            ClusterFile old = ClusterFile.read(dir);
+            (old == null
+                            ? ClusterFile.plan(dir, shape, null, MachineShares.here())
+                            : old.withCoordinatorsOf(shape, dir))
+                    .write(dir);
         }
     }
 

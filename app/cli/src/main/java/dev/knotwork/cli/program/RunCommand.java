@@ -167,6 +167,7 @@ public final class RunCommand implements Callable<Integer> {
                 Session session = target.session(String.join(" ", JarRun.nameOf(jar), String.join(" ", arguments))
                         .strip())) {
             jdk.join();
+            session.feedOneProgram();
             end = execute(new JarRun(bundle.join(), session, !noWait, verifier, this::exit), session, err);
             if (verifier != null && end.isSuccess() && !verifier.allAgree()) {
                 session.endWith(IMPURE);

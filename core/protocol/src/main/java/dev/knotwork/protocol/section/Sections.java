@@ -99,7 +99,7 @@ public final class Sections {
 
     /** Large values have gates of their own at the hub, which also answers to a census for the content that unsaved ones name. */
     public static boolean suits(byte[] value) {
-        return value.length < CommitGate.LARGE_BYTES && Content.namedBy(value).isEmpty();
+        return value.length < CommitGate.LARGE_BYTES && Content.keptFor(value).isEmpty();
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +78,16 @@ public final class Content {
         return names.isEmpty() ? Manifest.listedIn(saved) : names;
     }
 
-    /** The same without those chance keys, at the price of a digest. */
+    /** Those, and what an outcome {@linkplain Stamped#citedBy cites}. A forgetting keeps all of it. */
+    public static List<Key> keptFor(byte[] saved) {
+        List<Key> names = namedBy(saved);
+        List<Key> cited = Stamped.citedBy(saved);
+        return cited.isEmpty()
+                ? names
+                : Stream.concat(names.stream(), cited.stream()).toList();
+    }
+
+    /** What {@link #namedBy(byte[])} gives, without those chance keys, at the price of a digest. */
     public static List<Key> namedBy(Key key, byte[] saved) {
         List<Key> names = namedBy(saved);
         return !names.isEmpty() && key.equals(Key.ofContent(saved)) ? Manifest.listedIn(saved) : names;

@@ -54,7 +54,7 @@ public final class HeldNames {
 
     /** The names that an encoded value lists, if any, are held for as long as this very array is reachable. Returns it. */
     public static byte[] holdNamesIn(byte[] encoded) {
-        if (Envelope.hasNames(encoded)) {
+        if (Envelope.hasNames(encoded) || !Stamped.citedBy(encoded).isEmpty()) {
             note(encoded);
         }
         return encoded;
@@ -102,7 +102,7 @@ public final class HeldNames {
                     switch (carrier) {
                         case Key key -> List.of(key);
                         case Packed packed -> packed.names();
-                        default -> Envelope.names((byte[]) carrier);
+                        default -> Content.keptFor((byte[]) carrier);
                     });
         }
 

@@ -13,15 +13,16 @@ import java.time.InstantSource;
  *
  * @param made when it was made itself, if it is a first answer
  * @param oldestAnswer the same for the oldest one that it came of
+ * @param newestAnswer the same for the newest one, or 0
  * @param mending the last of the cluster's before it was given any of those
  * @param isProposed whether no shard has yet seen when it was made
  */
-public record Origins(long made, long oldestAnswer, long mending, boolean isProposed) {
+public record Origins(long made, long oldestAnswer, long newestAnswer, long mending, boolean isProposed) {
     private static final long NEVER = Long.MAX_VALUE;
-    public static final Origins NONE = new Origins(NEVER, NEVER, NEVER);
+    public static final Origins NONE = new Origins(NEVER, NEVER, 0, NEVER);
 
     /** Those of an earlier release's outcome that may have come of first answers of any age. */
-    public static final Origins UNKNOWN = new Origins(NEVER, 0, 0);
+    public static final Origins UNKNOWN = new Origins(NEVER, 0, 0, 0);
 
     /** No assumptions begin with this, or with the next. */
     private static final byte MARK = -2;
@@ -40,8 +41,8 @@ public record Origins(long made, long oldestAnswer, long mending, boolean isProp
      */
     public record Cuts(long firstAnswers, long mending) {}
 
-    private Origins(long made, long oldestAnswer, long mending) {
-        this(made, oldestAnswer, mending, false);
+    private Origins(long made, long oldestAnswer, long newestAnswer, long mending) {
+        this(made, oldestAnswer, newestAnswer, mending, false);
     }
 
     /**
@@ -74,8 +75,8 @@ public record Origins(long made, long oldestAnswer, long mending, boolean isProp
             return NONE;
         }
         long made = in.getLong();
-        var _ = in.getLong(); // Earlier releases kept the time of the oldest random draw here.
-        Origins read = new Origins(made, in.getLong(), in.getLong());
+        long newest = Math.max(0, -in.getLong()); // It is negated, since earlier releases kept another time here.
+        Origins read = new Origins(made, in.getLong(), newest, in.getLong());
         return read.isEmpty() ? UNKNOWN : read;
     }
 
@@ -87,7 +88,7 @@ public record Origins(long made, long oldestAnswer, long mending, boolean isProp
                         ByteBuffer.allocate(isProposed ? PROPOSAL_BYTES : BYTES)
                                 .put(MARK)
                                 .putLong(made)
-                                .putLong(NEVER)
+                                .putLong(newestAnswer == 0 ? NEVER : -newestAnswer)
                                 .putLong(oldestAnswer)
                                 .putLong(mending)
                                 .array());
@@ -101,11 +102,12 @@ public record Origins(long made, long oldestAnswer, long mending, boolean isProp
         return new Origins(
                 Math.min(made, other.made),
                 Math.min(oldestAnswer, other.oldestAnswer),
+                Math.max(newestAnswer, other.newestAnswer),
                 Math.min(mending, other.mending));
     }
 
     public Origins madeAt(long now) {
-        return new Origins(now, oldestAnswer, mending, true);
+        return new Origins(now, oldestAnswer, newestAnswer, mending, true);
     }
 
     /** Whether it came of a first answer that may have been freed or lost. */
@@ -115,17 +117,19 @@ public record Origins(long made, long oldestAnswer, long mending, boolean isProp
 
     /** Those of a result that has been served, and so has outlasted the cuts whatever its times say. */
     public Origins outlasting(Cuts cuts) {
-        return new Origins(made, Math.max(cuts.firstAnswers, oldestAnswer), Math.max(cuts.mending, mending));
+        return new Origins(
+                made, Math.max(cuts.firstAnswers, oldestAnswer), newestAnswer, Math.max(cuts.mending, mending));
     }
 
     /** What a caller takes on with this ordinary result. */
     public Origins forCaller(Cuts cuts) {
-        return new Origins(NEVER, oldestAnswer, cuts.mending).outlasting(cuts);
+        return new Origins(NEVER, oldestAnswer, newestAnswer, cuts.mending).outlasting(cuts);
     }
 
     /** The same for a first answer. One that an earlier release saved may be of any age. */
     public Origins forCallerOfFirstAnswer(Cuts cuts) {
-        return new Origins(NEVER, Math.min(made == NEVER ? 0 : made, oldestAnswer), mending).forCaller(cuts);
+        long own = made == NEVER ? 0 : made;
+        return new Origins(NEVER, Math.min(own, oldestAnswer), Math.max(own, newestAnswer), mending).forCaller(cuts);
     }
 
     /** Whether they are those of a first answer, or of a failure that is kept as one. */

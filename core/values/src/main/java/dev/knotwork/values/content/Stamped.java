@@ -1,7 +1,13 @@
 package dev.knotwork.values.content;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.knotwork.values.Key;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Stamped {
     public static final int MAX_STAMP_BYTES = 255;
+
+    /** Among assumptions that are text, this comes before the key of a contained failure's record. */
+    public static final String CITATION = "contained ";
+
+    private static final Pattern CITED = Pattern.compile(CITATION + "(\\p{XDigit}{32})");
 
     private static final int PREFIX_BYTES = 2;
 
@@ -68,6 +79,32 @@ public final class Stamped {
                 && value[from + 1] == 0
                 && ByteBuffer.wrap(value).getInt(from + PREFIX_BYTES) == length;
         return has ? from + ASSUMPTIONS_START : -1;
+    }
+
+    /**
+     * The content that an outcome's assumptions cite, each as {@link #CITATION} and its key. It only explains the outcome, which
+     * stands without it. The value may be marked, or any bytes at all.
+     */
+    static List<Key> citedBy(byte[] value) {
+        List<Key> cited = List.of();
+        for (int at = 0;
+                at + ASSUMPTIONS_START < value.length && isWrapping((byte) (value[at] & ~Recomputable.MARK)); ) {
+            boolean isStamp = value[at + 1] != 0;
+            int start = at + (isStamp ? PREFIX_BYTES : ASSUMPTIONS_START);
+            int length = isStamp
+                    ? Byte.toUnsignedInt(value[at + 1])
+                    : ByteBuffer.wrap(value).getInt(at + PREFIX_BYTES);
+            if (length < 0 || length > value.length - start) {
+                break;
+            } else if (!isStamp && length > CITATION.length() + 2 * Key.BYTES) {
+                Stream<Key> found = CITED.matcher(new String(value, start, length, ISO_8859_1))
+                        .results()
+                        .map(each -> Key.parse(each.group(1)));
+                cited = Stream.concat(cited.stream(), found).toList();
+            }
+            at = start + length;
+        }
+        return cited;
     }
 
     public static boolean isFailedWithAssumptions(byte[] saved) {

@@ -4,6 +4,7 @@ import dev.knotwork.KnotworkException;
 import dev.knotwork.code.settings.Bindings;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.HeldNames;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -90,7 +91,9 @@ public final class CallInputs {
 
     /** It has been given a contained failure, or a result that came of one. */
     public void cameOf(Key containedCall) {
-        contained.add(containedCall);
+        if (contained.add(containedCall)) {
+            HeldNames.hold(containedCall);
+        }
     }
 
     /** It has used a cache, which may hold something that came of one. */

@@ -32,7 +32,7 @@ public record Footnote(
     /** It stands first among those keys if a cache is the only way by which the result can have come of some. */
     public static final Key THROUGH_CACHE = new Key(Long.MIN_VALUE, 0);
 
-    private static final String CONTAINED = "contained ";
+    private static final String CONTAINED = Stamped.CITATION;
     private static final Pattern CONTAINED_KEY = Pattern.compile(CONTAINED + "\\p{XDigit}{32}");
     private static final String END = "\0";
     private static final String NAMES = "names ";

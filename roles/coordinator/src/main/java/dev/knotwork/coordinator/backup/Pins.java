@@ -160,9 +160,11 @@ public final class Pins implements AutoCloseable {
         return true;
     }
 
-    private Repeater.Next sweep() throws IOException {
+    /** Ends the pins that have lapsed, or that take the room which calls need. A backup then goes on from a later checkpoint. */
+    public Repeater.Next sweep() throws IOException {
         for (var lease : leases.entrySet()) {
-            if (System.nanoTime() - lease.getValue().usedAt > LEASE.toNanos()) {
+            if (System.nanoTime() - lease.getValue().usedAt > LEASE.toNanos()
+                    || lease.getValue().pin.crowdsDisk()) {
                 end(lease.getKey());
             }
         }

@@ -8,7 +8,7 @@ import dev.knotwork.protocol.NodeMessage.Holding;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.store.forget.Forget;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Content;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -143,7 +143,7 @@ final class CensusTaker {
     void passing(List<Answer> answers) {
         Attempt current = attempt;
         if (current != null) {
-            answers.forEach(answer -> current.names.addAll(Envelope.names(answer.outcome())));
+            answers.forEach(answer -> current.names.addAll(Content.keptFor(answer.outcome())));
         }
     }
 

@@ -32,9 +32,12 @@ import java.util.concurrent.CompletableFuture;
  * work between hubs, finds cycles, and answers queries.
  */
 public final class Control extends MemberEndpoint<ControlLeader> {
+    private static final long BACKUPS_LOOK_NANOS = 100_000_000;
+
     private final Coordinators coordinators;
     private final RunningCalls running = new RunningCalls();
     private ControlConfig config;
+    private long backupsLookAt = Long.MIN_VALUE;
     private volatile List<String> backupTroubles = List.of();
     private CompletableFuture<String> moving = CompletableFuture.completedFuture("");
 
@@ -314,7 +317,10 @@ public final class Control extends MemberEndpoint<ControlLeader> {
     @Override
     public long tick(long now) {
         ControlLeader leader = leader();
-        backupTroubles = leader == null ? List.of() : leader.backups.troubles(now);
+        if (now >= backupsLookAt) {
+            backupsLookAt = now + BACKUPS_LOOK_NANOS;
+            backupTroubles = leader == null ? List.of() : leader.backups.troubles(now);
+        }
         for (RunningCalls.Word word : running.due(now)) {
             if (leader != null) {
                 // They start again whether or not their parents have asked for them yet, as if their worker had lent

@@ -5,7 +5,7 @@ import dev.knotwork.protocol.Message;
 import dev.knotwork.protocol.RunMessage.Checkpoint;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.content.Envelope;
+import dev.knotwork.values.content.Content;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
@@ -76,7 +76,7 @@ final class Outbox {
     /** Sends all the answers that may go now, and adds the content that the others name. */
     void flushOrAddNames(Set<Key> names) {
         block.flush();
-        waiting.forEach(answer -> names.addAll(Envelope.names(answer.outcome())));
+        waiting.forEach(answer -> names.addAll(Content.keptFor(answer.outcome())));
     }
 
     void read(long bytes) {

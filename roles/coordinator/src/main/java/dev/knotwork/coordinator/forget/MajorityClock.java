@@ -83,15 +83,26 @@ public final class MajorityClock {
 
     /** Whether hearing the rest could hardly change its time. */
     public boolean isAgreed() {
-        return hasMajority() && forDating().millis() - reached(_ -> true) <= CLOSE_MILLIS;
+        return hasMajority() && notPassed(readings(_ -> true)) - reached(_ -> true) <= CLOSE_MILLIS;
     }
 
-    /** A time that a majority have not passed. */
+    /**
+     * A time that a majority have not passed. But dates never fall, so one clock that is ahead of several which agree does not
+     * count, even in a bare majority.
+     */
     public InstantSource forDating() {
         return () -> {
             long[] times = readings(_ -> true);
-            return Instant.ofEpochMilli(times[Math.min(majority, times.length) - 1]);
+            int rest = times.length - 1;
+            boolean isAlone = rest >= 2
+                    && times[rest - 1] - times[0] <= CLOSE_MILLIS
+                    && times[rest] - times[rest - 1] > FAR.toMillis();
+            return Instant.ofEpochMilli(isAlone ? times[rest - 1] : notPassed(times));
         };
+    }
+
+    private long notPassed(long[] times) {
+        return times[Math.min(majority, times.length) - 1];
     }
 
     /** A time that a majority have reached. */

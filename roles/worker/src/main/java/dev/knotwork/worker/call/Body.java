@@ -344,6 +344,7 @@ final class Body extends UserStrand {
                 if (thrown != null || strand.taint != null) {
                     throw thrown != null ? thrown : strand.taint;
                 }
+                strand.frame.hasReturned = true;
                 byte[] outcome = received.encodeResult(result);
                 String table = scope.tableToCheck();
                 if (table != null) {

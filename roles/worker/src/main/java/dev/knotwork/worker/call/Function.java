@@ -345,22 +345,27 @@ final class Function implements Callee {
         return tally;
     }
 
+    Origins originsForCaller(Outcome outcome) {
+        Origins origins = outcome.origins;
+        if (routine.acceptsFirstAnswer() || isKeptFailure(origins)) {
+            return origins.forCallerOfFirstAnswer(routine.cuts());
+        }
+        return origins.isEmpty() ? origins : origins.forCaller(routine.cuts());
+    }
+
     /** Makes a caller depend on what its result does. */
     void passOn(Outcome outcome, Attempt caller) {
         if (routine.acceptsFirstAnswer()) {
             // A failure has no date, which would pass for any age, and outlast the caller's starting over.
             if (!Outcomes.isFailure(outcome.bytes)) {
-                caller.cameOf(outcome.origins.forCallerOfFirstAnswer(routine.cuts()));
+                caller.cameOf(originsForCaller(outcome));
             }
             if (outcome.stamp != null && !Arrays.equals(outcome.stamp, lastNoted)) {
                 dispatcher.machine().stamps().noteFirstAnswer(outcome.stamp);
                 lastNoted = outcome.stamp;
             }
         } else if (!outcome.origins.isEmpty()) {
-            caller.cameOf(
-                    isKeptFailure(outcome.origins)
-                            ? outcome.origins.forCallerOfFirstAnswer(routine.cuts())
-                            : outcome.origins.forCaller(routine.cuts()));
+            caller.cameOf(originsForCaller(outcome));
             if (caller.usesCaches) {
                 mayCacheResultsOf(caller);
             }

@@ -206,7 +206,7 @@ final class Relay {
             doubt = doubtAfterUpgrade(received, inventory, likeness);
         }
         byte[] lasting = lookInEachKeying(received, rekeyings, likeness);
-        if (doubt == null && entry.mayMissRekeyedAnswers()) {
+        if (lasting == null && doubt == null && entry.mayMissRekeyedAnswers()) {
             doubt = rekeyings.doubt();
         }
         if (lasting == null && doubt == null && objection == null) {

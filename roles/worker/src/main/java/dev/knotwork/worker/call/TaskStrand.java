@@ -1,6 +1,7 @@
 package dev.knotwork.worker.call;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.code.inputs.Faults;
 import dev.knotwork.code.inputs.Footnote;
 import dev.knotwork.code.statics.Doubts;
@@ -51,7 +52,12 @@ final class TaskStrand extends UserStrand {
                     finish(
                             Outcomes.isFailure(outcome)
                                     ? outcome
-                                    : ran.dispatcher.machine().footnotes.addForClient(outcome, frame.inputsIfAny()));
+                                    : AnswerDates.addTo(
+                                            ran.dispatcher
+                                                    .machine()
+                                                    .footnotes
+                                                    .addForClient(outcome, frame.inputsIfAny()),
+                                            ran.originsOf(frame)));
                 }
                 return;
             }
@@ -127,16 +133,17 @@ final class TaskStrand extends UserStrand {
         protected void answer(Outcome outcome) {
             Doubts left = doubts;
             if (left == null) {
-                finish(Footnote.forClient(outcome.bytes, outcome.footnote));
+                finish(outcome.bytes, outcome);
             } else {
                 // The scheduler's thread must not wait for that.
-                Thread.startVirtualThread(
-                        () -> finish(Footnote.forClient(settled(outcome.bytes, left, function), outcome.footnote)));
+                Thread.startVirtualThread(() -> finish(settled(outcome.bytes, left, function), outcome));
             }
         }
 
-        private void finish(byte[] outcome) {
-            ((RunLane) frame.lane()).post(Inbox.NO_SLOT, new Inbox.Finished(frame, outcome));
+        private void finish(byte[] bare, Outcome saved) {
+            byte[] answer =
+                    AnswerDates.addTo(Footnote.forClient(bare, saved.footnote), function.originsForCaller(saved));
+            ((RunLane) frame.lane()).post(Inbox.NO_SLOT, new Inbox.Finished(frame, answer));
         }
     }
 }

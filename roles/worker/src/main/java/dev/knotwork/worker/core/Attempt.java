@@ -68,6 +68,9 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
     /** {@link CallCopies#timesSetAside} when it began. */
     int timesSetAside;
 
+    /** Its body has returned. It may yet leave its slot to store a large result, which also publishes this. */
+    public boolean hasReturned;
+
     /** Its groups that are in the agenda. */
     Set<MapItems> groups = Set.of();
 

@@ -21,6 +21,7 @@ final class CallCopies {
 
     private static final int MOST_KEYS = 2048;
 
+    private final Calls calls;
     private final Outbox outbox;
     private long possibleUntil;
     private long asideUntil;
@@ -29,7 +30,8 @@ final class CallCopies {
     /** How often the hub has given all this worker's calls to others. */
     int timesSetAside;
 
-    CallCopies(Outbox outbox) {
+    CallCopies(Calls calls, Outbox outbox) {
+        this.calls = calls;
         this.outbox = outbox;
     }
 
@@ -49,11 +51,14 @@ final class CallCopies {
         return outbox.now < possibleUntil;
     }
 
-    /** A worker that is set aside is granted nothing, so only the calls on its slots and their parents can be waited for. */
+    /**
+     * A worker that is set aside is granted nothing, so only some calls can be waited for: those on its slots, those whose results
+     * are being saved, and their parents.
+     */
     void report(Stream<Attempt> onSlots) {
         boolean isSetAside = outbox.now < asideUntil;
         if (isSetAside || !told.isEmpty()) {
-            Set<Key> keys = withParents(onSlots.toList());
+            Set<Key> keys = withParents(onSlots.toList(), beingSaved());
             if (!isSetAside) {
                 keys.retainAll(told);
             }
@@ -62,10 +67,18 @@ final class CallCopies {
         }
     }
 
-    private static Set<Key> withParents(List<Attempt> running) {
+    private List<Call> beingSaved() {
+        return (calls.areFew() ? calls.all().stream() : Stream.<Call>empty())
+                .filter(call -> call.state == Call.State.COMMITTING || (call.frame != null && call.frame.hasReturned))
+                .limit(MOST_KEYS / 2)
+                .toList();
+    }
+
+    private static Set<Key> withParents(List<Attempt> running, List<Call> saving) {
         Set<Key> keys = new LinkedHashSet<>();
         Set<Attempt> seen = new HashSet<>();
         ArrayDeque<Attempt> open = new ArrayDeque<>(running);
+        saving.forEach(call -> add(call, keys, open));
         for (Attempt frame; keys.size() < MOST_KEYS && (frame = open.poll()) != null; ) {
             if (frame.closed || !seen.add(frame)) {
                 continue;
@@ -73,15 +86,18 @@ final class CallCopies {
             Task task = frame.task();
             Call call = frame.call();
             if (call != null) {
-                keys.add(frame.key());
-                for (int i = 0; i < call.waiterCount(); i++) {
-                    Request waiter = call.waiter(i);
-                    open.add(waiter.frame);
-                }
+                add(call, keys, open);
             } else if (task != null && task.ticket() != null) {
                 keys.add(task.ticket().key(frame.run.id));
             }
         }
         return keys;
+    }
+
+    private static void add(Call call, Set<Key> keys, ArrayDeque<Attempt> parents) {
+        keys.add(call.key());
+        for (int i = 0; i < call.waiterCount(); i++) {
+            parents.add(call.waiter(i).frame);
+        }
     }
 }

@@ -39,7 +39,7 @@ final class Retries {
     Retries(Calls calls, Outbox outbox) {
         this.calls = calls;
         this.outbox = outbox;
-        this.copies = new CallCopies(outbox);
+        this.copies = new CallCopies(calls, outbox);
     }
 
     /** Whether this is a failure that no caller may see until the control leader has ruled. */

@@ -109,6 +109,26 @@ class RetriesTest {
     }
 
     @Test
+    void itAlsoNamesACallUntilItsResultIsSaved() {
+        CallCopies copies = worker.calls.retries.copies;
+        worker.ask(parent, 2);
+        Attempt body = worker.grant(2);
+        copies.heard(true);
+
+        body.hasReturned = true;
+        copies.report(Stream.of());
+        worker.calls.finish(body, VALUE);
+        copies.report(Stream.of());
+        worker.calls.received(new KeyMessage.Saved(key(2), VALUE));
+        copies.report(Stream.of());
+
+        var named = new StillRunning("worker", List.of(key(2)));
+        assertThat(worker.takeSent())
+                .filteredOn(StillRunning.class::isInstance)
+                .containsExactly(named, named, new StillRunning("worker", List.of()));
+    }
+
+    @Test
     void aFirstCopyThatFailsAfterItsWorkerHasRecoveredWaitsForTheSecond() {
         var caller = worker.ask(parent, 2);
         Attempt first = worker.grant(2);

@@ -5,6 +5,7 @@ import dev.knotwork.replication.folder.Disk;
 import dev.knotwork.replication.folder.MemberFolder;
 import dev.knotwork.replication.raft.Position;
 import dev.knotwork.values.DamagedDataException;
+import dev.knotwork.values.DiskReserve;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,12 +23,14 @@ public final class Pin implements Closeable {
 
     private final long cluster;
     private final Position at;
+    private final Path dir;
     private final Path links;
     private final List<File> files = new ArrayList<>();
 
     Pin(long cluster, Position at, Path dir, List<Replica.Part> parts) throws IOException {
         this.cluster = cluster;
         this.at = at;
+        this.dir = dir;
         links = Files.createTempDirectory(Files.createDirectories(MemberFolder.offers(dir)), "");
         try {
             for (Replica.Part part : parts) {
@@ -69,6 +72,17 @@ public final class Pin implements Closeable {
     /** A folder that has just this checkpoint. */
     public Path dir() {
         return links;
+    }
+
+    /** Whether the disk is nearly short, and would have much more room without this pin, as after a forgetting. */
+    public boolean crowdsDisk() {
+        long reserve = DiskReserve.of(dir.toFile().getTotalSpace());
+        return dir.toFile().getUsableSpace() < 3 * reserve
+                && files.stream()
+                                .filter(file -> Files.notExists(dir.resolve(file.name)))
+                                .mapToLong(File::length)
+                                .sum()
+                        > reserve;
     }
 
     public FileChannel open(String name) throws IOException {

@@ -117,7 +117,7 @@ public final class Forget {
         Set<Key> names = new LinkedHashSet<>();
         Tracer.Stop stop = page(order.from(), start, this::mayHoldWhatStays, (key, value, position) -> {
             if (position >= retirement.end() || retirement.stands(key, value)) {
-                names.addAll(Content.namedBy(value));
+                names.addAll(Content.keptFor(value));
             }
             return names.size();
         });

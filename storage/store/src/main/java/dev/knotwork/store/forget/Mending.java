@@ -90,6 +90,11 @@ public final class Mending {
         return new Mending(cluster, ticket).mend(highest, cuts, Tickets.pastAfter(ticket, random));
     }
 
+    /** See {@link Tickets#millisOf}. */
+    public static long beganMillis(long past) {
+        return Tickets.millisOf(past);
+    }
+
     /** The entry that a shard applies where its log goes on after a loss. */
     public static byte[] doubt(Marks marks) {
         return Directive.retire(Tickets.inDoubt(marks.ticket()), marks.retiredBefore())

@@ -44,6 +44,11 @@ final class Tickets {
         return inDoubt(Math.max(highest, byCalendar << Integer.SIZE));
     }
 
+    /** About when the mending began that has this ticket, or this past. It is long ago for those of earlier releases. */
+    static long millisOf(long mending) {
+        return (FIRST_DATED + (mending >> Integer.SIZE)) * 1000;
+    }
+
     /** Names the past that a mending begins, whatever the clocks say. It lies between its ticket and the one that ends it. */
     static long pastAfter(long mending, RandomGenerator random) {
         return mending + 1 + random.nextLong(KEEPS_FIRST_ANSWERS);

@@ -24,7 +24,7 @@ public final class ResultBatch {
         }
         Records.write(body, key, value);
         size++;
-        names = names || !Content.namedBy(value).isEmpty();
+        names = names || !Content.keptFor(value).isEmpty();
     }
 
     /** How long the entry would be if it were finished now. A result adds its value and at most 25 bytes. */
