@@ -13,7 +13,7 @@
 
 A comparison with what was just read from a static field is spared if it is true, since no copy is ever that very object. That keeps `best == NONE` working.
 
-Inside an `equals`, `==` is taken for a shortcut, unless it is all that the method does with a field. `id == that.id` on two strings is therefore checked, also through accessors. The first version spared all of `equals`, and a tester, which was a model, got a wrong answer from it. A field that is compared so through a helper or a local variable is still taken for a shortcut.
+Inside an `equals`, `==` is taken for a shortcut, unless it is all that the method does with a field. `id == that.id` on two strings is therefore checked, also through accessors. The first version spared all of `equals`, and a tester, which was a model, got a wrong answer from it. So is a comparison of two local variables that `equals` never reads again. We tried that rule in its helpers too. It refused a sound one of an existing test, which is only a quick look before a fuller comparison, so a helper is still taken for a shortcut.
 
 **Tests.** `EqualValuesTest`.
 
@@ -28,6 +28,7 @@ We looked for a fix in two ways. Neither was built.
 | Attempt | Why it fails |
 | --- | --- |
 | Put the same hook in libraries | They use `==` as a shortcut outside `equals`. Guava's `Objects.equal` is `a == b \|\| a.equals(b)`, so each look-up that finds its key would be refused. And the JDK's `IdentityHashMap` is not woven. To hook it would refuse the serializers that use one only to find cycles. |
+| Keep the identity of all the authors' classes in a program that makes an `IdentityHashMap` | It has the next row's cost for a sound memo, and helps neither a library nor a program with a first answer. |
 | Keep every value's identity | The key would show which equal parts are one object, so equal arguments would be several calls, and first answers would lose their keys. A version that kept it for all the authors' classes made [300 calls take 38 s for 1.7 s](bugs/12.5-compared-by-identity.md). |
 
 A `Cluster` client's own process is not woven, so its `==` on a result is not checked either.

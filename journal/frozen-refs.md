@@ -30,3 +30,11 @@
 **What failed.** A first answer's key shows which of its mutable arguments are one object. So one that was passed a `Ref` and a row of it, or the same row from two calls, would silently have been asked again. The first version accepted that, and a reviewing model objected. To look under a second key would miss rows that are repeated inside a list. Such a result is now refused if the declared parameters of any first answer could hold one mutable object twice. The remedy, a clone, gives the old key. Only an object with no `hashCode` that a function handed on, which was wrongly a copy, can still give such a call a new key. We tried to refuse that too, where only a callee had opened the `Ref`. Its test then saw no refusal, probably since calls on one worker share whether a `Ref` is open. An error that depends on placement seemed worse, and it was taken back. By the same reasoning, the old key depended on placement too.
 
 **Still open.** A worker has one copy for each digest. So a function that gets like `Ref`s from two calls finds their objects identical, and so does `main` if that function returns both. To part them would change the keys of first answers.
+We looked again for a way round, on paper, and found none.
+
+| Attempt | Why it fails |
+| --- | --- |
+| A copy for each result on workers too | Every call of `market()` would decode and hold the whole market, which is what a `Ref` is there to avoid. |
+| Refuse a function that gets one digest from two results | That is any function which calls `market()` twice. |
+| Refuse only when it compares their objects | They are one object by then, and so is a sound comparison within one `Ref`. A library's map has no hook. |
+| Two handles on one content, parted when they are returned | `main` would be right, and the function itself still wrong. |

@@ -23,4 +23,15 @@ Tablesaw's cycle is real. Entered at `ColumnType`, its default parsers get a nul
 
 **Test.** `HiddenStateTest.aLibrarysCycleOfInitializersIsRefusedWhereItSpoilsAField`. It gave 110 and 100 without the fix.
 
-**Limit.** A library's cycle that closes only through an override, a stored lambda or reflection is not found. Nor is one that only the library itself enters at a subclass. Other libraries may be refused for a branch that never runs, until the field is listed.
+**Later: overrides and lambdas.** We tried narrower guesses on 18 jars, with Strata, Jackson, Guava and Kotlin among them, from each of 3,477 classes. These are single runs on a busy machine.
+
+| Calls also lead to what was made | Longest walk | Spoiled fields |
+| --- | --- | --- |
+| Nowhere, as before | 0.2 s | 5, all in exempt packages |
+| In the initializer's own method | 0.2 s | 6 |
+| **While that initializer is the innermost** | 1.1 s | 6 |
+
+The sixth is in Joda-Time's exempt package. `HiddenStateTest.soIsOneThatClosesThroughAnOverrideOrALambda` shows it.
+An exact answer needs a check at each read of a static field in every library. That would make their hot methods longer, and was not built.
+
+**Limit.** A library's cycle that closes only through an object or a lambda that another initializer has made, or through reflection, is not found. Nor is one that only the library itself enters at a subclass. Other libraries may be refused for a branch that never runs, until the field is listed.

@@ -1,6 +1,6 @@
 # `contain` failed a call that plain Java would not have
 
-**Found by** testers, which were models. The last three rows were found by reading, during the fix.
+**Found by** testers, which were models. The last four rows were found by reading, during the fix.
 
 | How it showed | Cause |
 | --- | --- |
@@ -11,8 +11,9 @@
 | A map's first item threw, and the call had a timeout. | Later items were charged. |
 | A fallback that called another function was lost. | That call ended in a copy of the overflow. |
 | So was one in a map's item, or after 100 catches. | Knotwork threw the swallowed error again. |
+| A map whose items each fit had a full heap. | Its lambdas waited side by side in the child. |
 | A crash under other settings could be kept. | An uncontained call's crash was passed to all who waited. |
 
 **Fix and cost.** See [what counts as proof](../proving-a-harm.md#what-counts-as-proof). A wrapped or caught error is refused, since its outcome depends on the size of a stack or a heap.
 
-**Tests.** `ContainProofTest`, and the last two of `ContainedHeapTest`. The last row has none.
+**Tests.** `ContainProofTest`, and the last three of `ContainedHeapTest`. The last row has none.

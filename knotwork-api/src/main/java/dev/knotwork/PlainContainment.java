@@ -23,7 +23,10 @@ final class PlainContainment {
             throw refusal;
         } catch (StackOverflowError | OutOfMemoryError exhausted) {
             return new Contained.Failure<>(exhausted.getClass().getName());
-        } catch (Exception | AssertionError thrown) {
+        } catch (Throwable thrown) {
+            if (thrown instanceof Error error && !(error instanceof AssertionError)) {
+                throw error;
+            }
             String message = thrown.getMessage();
             return new Contained.Failure<>(thrown.getClass().getName() + (message == null ? "" : ": " + message));
         }

@@ -82,11 +82,11 @@ final class Announcement {
     }
 
     /** The run stays announced until the control leader has confirmed this. Only the first goodbye counts. */
-    void sayGoodbye(RunMessage.Ending ending, boolean dropsCalls) {
+    void sayGoodbye(RunMessage.Ending ending, boolean dropsCalls, long contained) {
         if (!isMade()) {
             close(true);
         } else if (goodbye == null) {
-            goodbye = new RunMessage.Goodbye(open.run(), ending, dropsCalls);
+            goodbye = new RunMessage.Goodbye(open.run(), ending, dropsCalls, contained);
             repeatGoodbye();
         }
     }

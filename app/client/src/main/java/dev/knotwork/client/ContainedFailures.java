@@ -41,6 +41,10 @@ public final class ContainedFailures {
         }
     }
 
+    long count() {
+        return keys.size() - (keys.contains(Footnote.THROUGH_CACHE) ? 1L : 0L);
+    }
+
     /** For a client that does not know what its program's jar is called. */
     public void list(ChunkStore chunks, Consumer<String> out) {
         list(chunks, (key, _) -> "knotwork replay JAR " + key + SUFFIX, out);

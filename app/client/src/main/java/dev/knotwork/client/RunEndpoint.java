@@ -257,7 +257,7 @@ public final class RunEndpoint implements Endpoint {
         goodbyeNanos = patienceNanos;
         jobs.sent().filter(call -> call.isEarly).forEach(withdrawals::add);
         withdrawals.send();
-        announcement.sayGoodbye(isCancelled ? RunMessage.Ending.CANCELLED : ending, dropsCalls);
+        announcement.sayGoodbye(isCancelled ? RunMessage.Ending.CANCELLED : ending, dropsCalls, contained.count());
         stop();
     }
 

@@ -7,12 +7,15 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.bundle.Salts;
 import dev.knotwork.values.Parking;
+import dev.knotwork.values.content.Recomputable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +49,17 @@ public final class SaltLease {
 
     /** @param patient it waits out any outage, once a patient stream has begun */
     public SaltLease(Session session, boolean patient) {
-        this(
-                () -> patient ? session.queryPatiently(QUERY) : session.query(QUERY),
-                () -> session.queryPatiently(QUERY),
-                System::nanoTime);
+        this(() -> ask(session, patient), () -> ask(session, true), System::nanoTime);
+    }
+
+    private static String ask(Session session, boolean patient) {
+        String[] extras = session.firstHeap.get() == null ? new String[] {Recomputable.HEAP} : new String[0];
+        String text = patient ? session.queryPatiently(QUERY, extras) : session.query(QUERY, extras);
+        session.firstHeap.compareAndSet(null, text.lines().filter(Salts::isHeap).toList());
+        return Stream.concat(
+                        requireNonNull(session.firstHeap.get()).stream(),
+                        text.lines().filter(line -> !Salts.isHeap(line)))
+                .collect(Collectors.joining("\n"));
     }
 
     SaltLease(Supplier<String> query, LongSupplier clock) {

@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public final class Session implements AutoCloseable {
     public static final Consumer<String> STANDARD_ERROR = line -> System.err.println("knotwork: " + line);
 
     private static final long BRIEF_NANOS = 1_000_000_000;
+
+    /** The line about the workers' heap in its first salts, so that all its calls agree on which full heaps still count. */
+    final AtomicReference<@Nullable List<String>> firstHeap = new AtomicReference<>();
 
     private final SocketLoop loop;
     private final RunEndpoint endpoint;
@@ -184,8 +188,8 @@ public final class Session implements AutoCloseable {
     }
 
     /** The same, but once a patient stream has begun, it waits for as long as the cluster is out of reach. */
-    String queryPatiently(String verb) {
-        return ask(reply -> endpoint.ask(verb, List.of(), true, reply));
+    String queryPatiently(String verb, String... arguments) {
+        return ask(reply -> endpoint.ask(verb, List.of(arguments), true, reply));
     }
 
     /** Asks like {@link #query}, but again and again while the cluster is unavailable, until this session is closed. */

@@ -37,6 +37,7 @@ function row(run, chosen) {
       roughly(run.finished), h('span.quiet', ` of ${roughly(size)}${openEnded ? '+' : ''}`)),
     h('td.number', run.state === 'ABANDONED' && '≥ ', time(run.seconds)),
     h('td.number', run.state === 'DETACHED' && h('span.tag', 'detached'),
+      run.contained > 0 && h('span.tag', `${roughly(run.contained)} contained`),
       run.state === 'RUNNING' && h('span.tag.narrow', 'running'), timeLeft(run, toCome, openEnded)));
 }
 
@@ -64,6 +65,7 @@ export function showFunctions({ run, functions, failure }) {
   show('functions',
     h('h2.clipped', 'Functions ', h('small', `of run ${run.id} · ${run.name}`)),
     failure ? [h('p', 'A call threw this after the program had left:'), h('pre.code.failure', failure)] : aboutItsEnd(run),
+    run.contained > 0 && h('p', `Its answers rest on contained failures: ${count(run.contained)} or more. Its program's standard error lists them.`),
     h('div.scrolls', table(['Function', '>Requests', '>Executions', '>Duplicates', '>CPU', '', '>Each', '>Results'],
       rows, 'No worker has reported a call of this run.')));
 }

@@ -216,11 +216,18 @@ public sealed interface NodeMessage extends Message {
      * @param gcPercent how much of the last few seconds the worker spent collecting garbage
      * @param restarted whether its JVM has taken the place of one that ended by itself
      */
-    record Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung, boolean restarted) {
+    record Vitals(
+            long heapBytes,
+            int gcPercent,
+            LongestCall longest,
+            Pulse pulse,
+            List<Hung> hung,
+            boolean restarted,
+            @Since(2) long heapLimit) {
         public static final Vitals NONE = of(Pulse.SOUND, List.of());
 
         public Vitals(long heapBytes, int gcPercent, LongestCall longest, Pulse pulse, List<Hung> hung) {
-            this(heapBytes, gcPercent, longest, pulse, hung, false);
+            this(heapBytes, gcPercent, longest, pulse, hung, false, 0);
         }
 
         public static Vitals of(Pulse pulse, List<Hung> hung) {

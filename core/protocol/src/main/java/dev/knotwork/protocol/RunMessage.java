@@ -97,8 +97,17 @@ public sealed interface RunMessage extends Message {
      * Up, and down again once it is durable: the client is leaving for good. Nothing else says how a run has ended.
      *
      * @param dropsCalls its unfinished jobs are dropped. Otherwise they still finish.
+     * @param contained its answers rest on at least so many contained failures
      */
-    record Goodbye(long run, Ending ending, boolean dropsCalls) implements RunMessage {}
+    record Goodbye(
+            long run,
+            Ending ending,
+            boolean dropsCalls,
+            @Since(2) long contained) implements RunMessage {
+        public Goodbye(long run, Ending ending, boolean dropsCalls) {
+            this(run, ending, dropsCalls, 0);
+        }
+    }
 
     /** How a run has ended. The control log keeps these names. */
     enum Ending {

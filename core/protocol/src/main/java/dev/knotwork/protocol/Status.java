@@ -246,6 +246,7 @@ public record Status(
      * @param startedMillis when it opened, in milliseconds since 1970, or 0 if that is not known
      * @param seconds how long it has been, or was, open
      * @param callsPerSecond how fast calls have finished over the last half minute, or 0 during a stall and just after it
+     * @param contained its answers rest on at least so many contained failures, as its client has said on leaving
      */
     public record Run(
             String id,
@@ -258,7 +259,35 @@ public record Status(
             long executions,
             long startedMillis,
             double seconds,
-            double callsPerSecond) {}
+            double callsPerSecond,
+            @Since(2) long contained) {
+        public Run(
+                String id,
+                String name,
+                String user,
+                State state,
+                long accepted,
+                long finished,
+                long expected,
+                long executions,
+                long startedMillis,
+                double seconds,
+                double callsPerSecond) {
+            this(
+                    id,
+                    name,
+                    user,
+                    state,
+                    accepted,
+                    finished,
+                    expected,
+                    executions,
+                    startedMillis,
+                    seconds,
+                    callsPerSecond,
+                    0);
+        }
+    }
 
     public enum State {
         /** Its client is connected. */

@@ -41,7 +41,8 @@ public record Viewer(Predicate<String> actsFor) {
                         run.executions(),
                         run.startedMillis(),
                         run.seconds(),
-                        run.callsPerSecond());
+                        run.callsPerSecond(),
+                        run.contained());
     }
 
     public RunSummary see(RunSummary summary) {

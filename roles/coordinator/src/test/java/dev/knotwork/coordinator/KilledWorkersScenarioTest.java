@@ -83,7 +83,7 @@ class KilledWorkersScenarioTest extends Scenario {
     }
 
     private void join(boolean restarted) {
-        Vitals vitals = new Vitals(0, 0, LongestCall.NONE, Pulse.SOUND, List.of(), restarted);
+        Vitals vitals = new Vitals(0, 0, LongestCall.NONE, Pulse.SOUND, List.of(), restarted, 0);
         reports.add(new Report("w" + workers.size(), workers.size(), 1, 0, 0, 0, vitals, List.of()));
         workers.add(worker(0));
     }

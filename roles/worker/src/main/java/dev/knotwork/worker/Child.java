@@ -20,6 +20,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.worker.call.Deadlocks;
 import dev.knotwork.worker.call.Heap;
 import dev.knotwork.worker.call.Helpers;
+import dev.knotwork.worker.call.LibraryWitness;
 import dev.knotwork.worker.call.LongCalls;
 import dev.knotwork.worker.call.Preloader;
 import dev.knotwork.worker.call.Printing;
@@ -132,6 +133,7 @@ public final class Child implements RunLane.Owner {
     }
 
     private void serve(int slotCount, LastCallFile lastCalls) throws InterruptedException {
+        LibraryWitness.listen(lastCalls::noteLibraries);
         Execute first = (Execute) orders.take();
         if (first.alone()) {
             HeapTrial.allow();

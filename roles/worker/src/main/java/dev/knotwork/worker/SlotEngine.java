@@ -222,7 +222,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
                         isolation.longest(longCalls.longest(everything)),
                         loop.pulse(),
                         hung.look(),
-                        Restart.isReplacement()),
+                        Restart.isReplacement(),
+                        Heap.MAX_BYTES),
                 usage));
     }
 

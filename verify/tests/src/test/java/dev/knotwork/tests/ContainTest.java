@@ -83,6 +83,7 @@ class ContainTest extends OnSharedCluster {
         assertThat(replayed.err()).contains("IllegalArgumentException: no fixing");
 
         String id = matches(second.err(), "Run (\\w{16})").getFirst();
+        assertThat(cluster.knotwork("attach", id).await().output()).contains("rest on contained failures: 7 or more");
         assertThat(cluster.knotwork("inspect", "--run", id, "--child", "0,0,5")
                         .await()
                         .output())

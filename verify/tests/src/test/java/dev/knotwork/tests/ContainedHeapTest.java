@@ -77,6 +77,28 @@ class ContainedHeapTest {
         assertThat(cluster.run(program, how)).isEqualTo("java.lang.OutOfMemoryError");
     }
 
+    @Test
+    void itIsTriedAgainOnceTheWorkersHaveLargerHeaps() throws Exception {
+        UserProgram night = program("""
+            @Knot static int paths() { return new long[2000][16_384].length; }
+            @Knot static boolean book() { return Knotwork.contain(() -> paths()).failed(); }
+            public static void main(String[] args) { System.out.print(book()); }
+            """);
+        assertThat(cluster.run(night)).isEqualTo("true");
+
+        try {
+            resize("512m");
+            assertThat(cluster.run(night)).isEqualTo("false");
+        } finally {
+            resize("192m");
+        }
+    }
+
+    private static void resize(String heap) throws IOException {
+        cluster.killAll();
+        cluster.restart("--worker-heap=" + heap);
+    }
+
     /** After its first call has filled the heap, this function's calls go to the child that runs them one at a time. */
     private static final String SUSPECT = """
         static void awaitMark(String dir, String name) { while (!Probe.exists(dir, name)) work(20); }
@@ -106,6 +128,30 @@ class ContainedHeapTest {
             """);
 
         assertThat(cluster.run(night, dir)).isEqualTo("[Value[value=800], Value[value=800]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"map", "fork"})
+    void norForWhatItsOwnLambdasHoldSideBySide(String way, @TempDir Path dir) throws Exception {
+        UserProgram night = program("""
+            @Knot static int quote(String dir, int leg) { work(300); return 0; }
+            static int leg(String dir, int leg) {
+                long[][] paths = new long[500][16_384];
+                return quote(dir, leg) + Arrays.stream(paths).mapToInt(path -> 1).sum();
+            }
+            @Knot static int pv(String dir, String way) {
+                if (way.equals("hog")) return new long[100_000][16_384].length;
+                return way.equals("map")
+                        ? sum(Knotwork.map(upTo(6), leg -> leg(dir, leg)))
+                        : upTo(6).stream().map(leg -> Knotwork.fork(() -> leg(dir, leg))).toList().stream().mapToInt(Fork::join).sum();
+            }
+            public static void main(String[] args) {
+                String dir = args[0], way = args[1];
+                if (Knotwork.contain(() -> pv(dir, "hog")).failed()) System.out.print(Knotwork.contain(() -> pv(dir, way)));
+            }
+            """);
+
+        assertThat(cluster.run(night, dir, way)).isEqualTo("Value[value=3000]");
     }
 
     @ParameterizedTest

@@ -39,6 +39,25 @@ class EqualValuesTest extends OnSharedCluster {
             """;
 
     @Test
+    void aVariableOfEqualsIsCheckedUnlessItIsAShortcut() throws Exception {
+        UserProgram program = program(SHOW + """
+                static boolean alike(Object one, Object other) { return one == other || one.equals(other); }
+                record Local(Long id) { public boolean equals(Object other) { Long own = id, its = ((Local) other).id; return id != null && own == its; } }
+                record Sound(Long id) { public boolean equals(Object other) { return alike(id, ((Sound) other).id); } }
+
+                @Knot static boolean equal(Object one, Object other) { return one.equals(other); }
+
+                public static void main(String[] args) {
+                    Long id = 1000L;
+                    show(() -> equal(new Local(id), new Local(id)));
+                    show(() -> equal(new Sound(id), new Sound(id)));
+                }
+                """);
+
+        assertThat(cluster.run(program).lines()).containsExactly("two equal values of java.lang.Long", "true");
+    }
+
+    @Test
     void anObjectThatEqualsOnlyItselfKeepsItsIdentity() throws Exception {
         UserProgram program = program(QUOTES + """
                 @Knot static int distinct(List<?> all) { return new LinkedHashSet<>(all).size(); }

@@ -128,6 +128,27 @@ class HiddenStateTest extends OnSharedCluster {
     }
 
     @Test
+    void soIsOneThatClosesThroughAnOverrideOrALambda() throws Exception {
+        UserProgram library = UserProgram.ofSource("org.vendor.Fees", """
+                package org.vendor;
+                public class Fees {
+                    interface Source { int get(); }
+                    static class OfB implements Source { public int get() { return B.Y; } }
+                    static int read(Source source) { return source.get(); }
+                    static class A { static final int X = read(new OfB()) + 10; }
+                    static class B { static final int Y = read(() -> A.X) + 100; }
+                    public static int y() { return B.Y; }
+                }
+                """);
+        UserProgram program = program(library, SHOW + """
+                @Knot static int y() { return org.vendor.Fees.y(); }
+                public static void main(String[] args) throws Exception { show(() -> y()); }
+                """);
+
+        assertThat(cluster.knotwork("run", program.jar()).await().out()).contains("B.Y", "initialize each other");
+    }
+
+    @Test
     void aClientsChangesInsideTheJdksObjectsAreRefused() throws Exception {
         UserProgram program = program(SHOW
                 + """

@@ -10,16 +10,17 @@ import org.junit.jupiter.api.Test;
 class KnownCycleBugsTest extends OnSharedCluster {
     @Test
     @KnownBug("12.10")
-    void aCycleThatClosesThroughAnOverrideHasPlainJavasValues() throws Exception {
+    void aCycleThatClosesThroughAStoredObjectHasPlainJavasValues() throws Exception {
         UserProgram library = UserProgram.ofSource("org.vendor.Rates", """
                 package org.vendor;
                 public class Rates {
                     interface Source { int get(); }
                     static class OfA implements Source { public int get() { return A.X; } }
                     static class OfB implements Source { public int get() { return B.Y; } }
+                    static final Source OF_A = new OfA(), OF_B = new OfB();
                     static int read(Source source) { return source.get(); }
-                    static class A { static final int X = read(new OfB()) + 10; }
-                    static class B { static final int Y = read(new OfA()) + 100; }
+                    static class A { static final int X = read(OF_B) + 10; }
+                    static class B { static final int Y = read(OF_A) + 100; }
                     public static int x() { return A.X; }
                     public static int y() { return B.Y; }
                 }

@@ -98,6 +98,30 @@ class NativeLibrariesTest extends OnSharedCluster {
     }
 
     @Test
+    void aContainedCrashEndsWithTheLibraryThatHasCausedIt() throws Exception {
+        // After a full heap the function runs in a child process, so the worker that these tests share is spared.
+        String source = SOURCE.replace(
+                        "case \"jni\" ->", "case \"hog\" -> new long[Integer.MAX_VALUE - 8].length; case \"jni\" ->")
+                .replace("{ return value(way, library, 100); }", """
+                    { int hog = tried("hog", library); return hog < 0 ? tried(way, library) : 0; }
+                    static int tried(String way, String library) {
+                        var pv = Knotwork.contain(() -> {
+                            try { return value(way, library, 100); } catch (Error e) { throw e; } catch (Throwable e) { throw new IllegalStateException(e); }
+                        });
+                        return pv.failed() ? -1 : pv.value();
+                    }
+                    """);
+        UserProgram night =
+                UserProgram.ofSource("Main", source).withResource("META-INF/knotwork/caches", "Main$Pricer\n");
+        Path library = build(dir, "pricer", "void _exit(int);" + PRICER.replace("FACTOR", "(_exit(9), 2)"));
+        assertThat(cluster.run(night, "jni", library)).isEqualTo("-1");
+
+        build(dir, "pricer", PRICER.replace("FACTOR", "3"));
+
+        assertThat(cluster.run(night, "jni", library)).isEqualTo("300");
+    }
+
+    @Test
     void soDoesOneThatItNeedsOnceTheWorkerHasForgottenTheOldVersion() throws Exception {
         build(dir, "terms", "int factor(void) { return 2; }");
         Path library = build(

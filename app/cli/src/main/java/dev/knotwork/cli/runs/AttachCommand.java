@@ -40,6 +40,7 @@ public final class AttachCommand implements Callable<Integer> {
             }
             PrintWriter out = spec.commandLine().getOut();
             out.println("Run " + summary.run().id() + " is " + RunsCommand.stateOf(summary.run()) + ".");
+            RunsCommand.printContained(summary.run(), out);
             summary.failure()
                     .lines()
                     .map(line -> UserText.printable(line.replace("\t", "    ")))

@@ -101,6 +101,7 @@ public final class RunsCommand implements Runnable {
                     run.name());
         }
         table.print(out);
+        runs.forEach(run -> printContained(run, out));
         if (runs.stream().anyMatch(run -> run.state() == Status.State.ABANDONED)) {
             out.println("The end of an abandoned run is unknown. Its time stops where its client was last heard.");
         }
@@ -121,6 +122,13 @@ public final class RunsCommand implements Runnable {
                     each.run().name());
         }
         table.print(out);
+    }
+
+    static void printContained(Status.Run run, PrintWriter out) {
+        if (run.contained() > 0) {
+            out.println("The answers of " + run.id() + " rest on contained failures: " + Units.count(run.contained())
+                    + " or more. Its program's standard error lists them.");
+        }
     }
 
     public static String stateOf(Status.Run run) {

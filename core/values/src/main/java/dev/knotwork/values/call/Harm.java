@@ -1,7 +1,11 @@
 package dev.knotwork.values.call;
 
+import dev.knotwork.values.Key;
+import dev.knotwork.values.content.ByteSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeoutException;
 
 /** A failure of circumstance that {@code contain} may keep, once the call has met it alone. */
@@ -12,6 +16,7 @@ public enum Harm {
     CRASH("halted or crashed its JVM", VirtualMachineError.class.getName());
 
     private static final String MARK = "#harm";
+    private static final String LIBRARIES = "#libraries ";
     private static final String ALONE = ", even when it was run alone in a process of its own.";
 
     private final String deed;
@@ -34,6 +39,24 @@ public enum Harm {
     public static String caughtIn(String function, String error) {
         return function + " caught " + error + ", and went on. What it did then cannot be saved, and plain Java would"
                 + " not have that error to contain. Let the error pass, so that Knotwork.contain gets it.";
+    }
+
+    /** The same failure, if it is proven, with one more footnote about the native libraries that may have had a part. */
+    public static byte[] restingOn(byte[] failure, byte[] libraries) {
+        Map<String, byte[]> marks = new TreeMap<>(Outcomes.Failure.CRASHED.marksOf(failure));
+        if (libraries.length == 0 || !marks.containsKey(MARK)) {
+            return failure;
+        }
+        marks.put(LIBRARIES + Key.ofContent(libraries), libraries);
+        String message = Thrown.readAll(new ByteSource(failure)).getFirst().message();
+        return Outcomes.Failure.CRASHED.outcome(String.valueOf(message), marks);
+    }
+
+    public static List<byte[]> librariesOf(byte[] failure) {
+        return Outcomes.Failure.CRASHED.marksOf(failure).entrySet().stream()
+                .filter(mark -> mark.getKey().startsWith(LIBRARIES))
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     /** The one that a call, or a callee of it, is proven to do. */

@@ -25,8 +25,8 @@ public final class EqualValues {
         PLAIN,
         /** One operand has just been read from a static field. */
         WITH_CONSTANT,
-        /** It is all that an {@code equals} does with a field, and so no shortcut. */
-        FIELD_IN_EQUALS
+        /** It is all that an {@code equals} does with a field or two variables, and so no shortcut. */
+        DECISIVE
     }
 
     private record Pair(Object one, Object other) {}
@@ -50,7 +50,7 @@ public final class EqualValues {
         // No copy is ever the very object that a static field holds.
         if ((site == Site.WITH_CONSTANT && one == other)
                 || !mayMislead(one, other, values.forms)
-                || (site != Site.FIELD_IN_EQUALS && isInEquals())) {
+                || (site != Site.DECISIVE && isInEquals())) {
             return null;
         }
         StackWalker.StackFrame line = StackWalker.getInstance()

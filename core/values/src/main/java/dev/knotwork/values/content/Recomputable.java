@@ -47,6 +47,9 @@ public final class Recomputable {
     /** This one has the number of the last mending, which only grows too. */
     public static final String MENDED = "mended=";
 
+    /** A client that asks for this with the drops gets one more line, with the size of the smallest heap among the workers. */
+    public static final String HEAP = "heap=";
+
     static final int MARK = 0x80;
 
     /** It can never be raised. See {@link Passage#MIN_BYTES} and {@link Manifest#MAX_TAIL}. */

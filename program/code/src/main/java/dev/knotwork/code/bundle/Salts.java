@@ -47,17 +47,29 @@ public record Salts(List<String> lines) {
     public Salts of(Collection<MethodModel> functions, Catalog catalog) {
         boolean anyFirstAnswer = functions.stream().anyMatch(Classes::acceptsFirstAnswer);
         return new Salts(lines.stream()
-                .filter(line -> Recomputable.isCut(line)
-                        ? !line.startsWith(Recomputable.FORGOTTEN) && (anyFirstAnswer || ContainSites.areIn(catalog))
-                        : isForAllFirstAnswers(line)
-                                ? anyFirstAnswer
-                                : Drop.in(line).concernsAny(functions, catalog))
+                .filter(line -> isHeap(line)
+                        ? ContainSites.areIn(catalog)
+                        : Recomputable.isCut(line)
+                                ? !line.startsWith(Recomputable.FORGOTTEN)
+                                        && (anyFirstAnswer || ContainSites.areIn(catalog))
+                                : isForAllFirstAnswers(line)
+                                        ? anyFirstAnswer
+                                        : Drop.in(line).concernsAny(functions, catalog))
                 .toList());
     }
 
     private static boolean isForAllFirstAnswers(String line) {
         return nameIn(line).equals(Recomputable.FROM_FIRST_ANSWERS)
                 || Recomputable.LEFT_BY_RELEASES.stream().anyMatch(line::startsWith);
+    }
+
+    public static boolean isHeap(String line) {
+        return line.startsWith(Recomputable.HEAP);
+    }
+
+    /** A text that changes with the smallest heap that the workers had when the run began. */
+    public String heap() {
+        return lines.stream().filter(Salts::isHeap).findFirst().orElse("");
     }
 
     public Origins.Cuts cuts() {

@@ -7,9 +7,9 @@ package dev.knotwork.code.inputs;
 public enum Circumstances {
     /** No harm has had a part. */
     NONE,
-    /** All settings, resources and libraries. */
+    /** All settings, resources and libraries, the run's call limit and the workers' heap. */
     SURROUNDINGS,
-    /** The run's call limit too. */
+    /** The same, and it was that limit which a call met. */
     CALL_LIMIT;
 
     public Circumstances and(Circumstances other) {

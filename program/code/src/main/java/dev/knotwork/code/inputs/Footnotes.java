@@ -4,10 +4,8 @@ import dev.knotwork.code.classfile.Digest;
 import dev.knotwork.code.settings.Environment;
 import dev.knotwork.code.settings.Findable;
 import dev.knotwork.values.Key;
-import dev.knotwork.values.PinnedMap;
 import dev.knotwork.values.content.Envelope;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +16,19 @@ public final class Footnotes {
     private final RunningCall call;
 
     private final Environment environment;
+    private final String heapOfWorkers;
     private final Findable findable;
-    private final Map<Circumstances, Footnote.Harmed> digests = new PinnedMap<>();
+    private volatile @Nullable String digestOfAll;
 
     Footnotes(
             NullMessages messages,
             NativeLibraries libraries,
             RunningCall call,
             Environment environment,
+            String heapOfWorkers,
             Findable findable) {
         this.environment = environment;
+        this.heapOfWorkers = heapOfWorkers;
         this.findable = findable;
         this.call = call;
         this.messages = messages;
@@ -60,6 +61,11 @@ public final class Footnotes {
 
     private static List<Key> containedIn(@Nullable CallInputs inputs) {
         return inputs == null ? List.of() : inputs.contained();
+    }
+
+    /** One with only the native libraries that the program rests on so far. It is empty if there are none. */
+    public byte[] ofLibraries() {
+        return new Footnote(null, libraries.soFar(), null, null, List.of()).toBytes();
     }
 
     /** Whether a native library has changed since the program first saw it. */
@@ -102,17 +108,14 @@ public final class Footnotes {
         if (circumstances == Circumstances.NONE) {
             return null;
         }
-        Footnote.Harmed known = digests.get(circumstances);
+        String known = digestOfAll;
         if (known == null) {
-            Digest digest =
-                    new Digest().add(environment.digestOfAllBut(MachineDescription.OF_BUILD), findable.digestOfAll());
-            if (circumstances == Circumstances.CALL_LIMIT) {
-                digest.add(environment.callLimit().toMillis());
-            }
-            known = new Footnote.Harmed(circumstances, digest.finish().toString());
-            digests.put(circumstances, known);
+            digestOfAll = known = new Digest()
+                    .add(environment.digestOfAllBut(MachineDescription.OF_BUILD), findable.digestOfAll(), heapOfWorkers)
+                    .finish()
+                    .toString();
         }
-        return known;
+        return new Footnote.Harmed(circumstances, known);
     }
 
     /** Returns null if the program may use a result with this footnote, and otherwise the key to ask for. */

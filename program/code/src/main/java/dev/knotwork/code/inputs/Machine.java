@@ -77,6 +77,7 @@ public final class Machine {
      */
     public Machine(
             Environment environment,
+            String heapOfWorkers,
             Predicate<String> isOwn,
             Classes classes,
             Predicate<Symbol> usesCache,
@@ -91,7 +92,7 @@ public final class Machine {
         this.nullMessages = new NullMessages(call);
         this.nativeLibraries = new NativeLibraries(
                 this, findable.libraries(), !classes.vouched().isEmpty());
-        this.footnotes = new Footnotes(nullMessages, nativeLibraries, call, environment, findable);
+        this.footnotes = new Footnotes(nullMessages, nativeLibraries, call, environment, heapOfWorkers, findable);
         this.libraries = findable.libraries();
         this.isOwn = isOwn;
         this.classes = classes;

@@ -215,7 +215,7 @@ final class NativeLibraries {
             throw machine.refuse(
                     asker, "loads the native library " + name, "That has changed during the run. Start the run again.");
         }
-        noted.add(new Footnote.Library(name, digest));
+        inherit(List.of(new Footnote.Library(name, digest)));
         if (noted.size() > MOST) {
             throw machine.refuse(
                     asker,
@@ -237,7 +237,9 @@ final class NativeLibraries {
     }
 
     void inherit(Collection<Footnote.Library> libraries) {
-        noted.addAll(libraries);
+        if (noted.addAll(libraries)) {
+            machine.call.restingOnMoreLibraries();
+        }
     }
 
     List<Footnote.Library> all() {
@@ -250,6 +252,11 @@ final class NativeLibraries {
                 runtime.exit();
             }
         }
+        return soFar();
+    }
+
+    /** The same without looking for more, so that it never waits. */
+    List<Footnote.Library> soFar() {
         return noted.isEmpty() ? List.of() : List.copyOf(noted);
     }
 }

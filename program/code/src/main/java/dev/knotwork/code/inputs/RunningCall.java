@@ -39,6 +39,9 @@ public interface RunningCall {
         return 0;
     }
 
+    /** {@link Footnotes#ofLibraries} has grown, and the process may crash next. Any thread may say so. */
+    default void restingOnMoreLibraries() {}
+
     /** Makes all the calls in this copy start again in others. */
     default void spoilCopy() {}
 

@@ -108,6 +108,7 @@ final class ProgramLoader extends BundleLoader
         this.machine = place == StaticState.Place.WORKER
                 ? new Machine(
                         bundle.environment(),
+                        bundle.salts().heap(),
                         isOwn,
                         classes,
                         catalog::usesCache,

@@ -125,19 +125,15 @@ public record Environment(SortedMap<String, String> entries) {
         return Duration.ofMillis(Long.parseLong(entries.getOrDefault(CALL_LIMIT, "0")));
     }
 
-    /** A digest of all that a function could read, but for some entries. */
+    /** A digest of all but some entries. It has the run's call limit. */
     public Key digestOfAllBut(Set<String> left) {
         Digest digest = new Digest();
         entries.forEach((entry, value) -> {
-            if (isSetting(entry) && !left.contains(entry)) {
+            if (!left.contains(entry)) {
                 digest.add(entry, value);
             }
         });
         return digest.finish();
-    }
-
-    static boolean isSetting(String entry) {
-        return !entry.startsWith(CORRECTED) && !entry.equals(CALL_LIMIT);
     }
 
     /** The entries that a user chooses, as opposed to those that come with the machine or the date. */

@@ -316,7 +316,9 @@ public final class Stamps {
         boolean all = codes.cardinality() > MOST_CODES;
         Digest digest = new Digest();
         environment.entries().forEach((entry, value) -> {
-            if (Environment.isSetting(entry) && (all ? every.includes(entry) : codes.get(codeOf(entry)))) {
+            if (!entry.startsWith(Environment.CORRECTED)
+                    && !entry.equals(Environment.CALL_LIMIT)
+                    && (all ? every.includes(entry) : codes.get(codeOf(entry)))) {
                 digest.add(entry, value);
             }
         });

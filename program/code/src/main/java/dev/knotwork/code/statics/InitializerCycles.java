@@ -48,8 +48,8 @@ final class InitializerCycles {
     private final Map<String, Walk> walks = new ConcurrentHashMap<>();
 
     /**
-     * @param inLibraries whether to walk libraries too. Calls then lead only to the methods that they name, since a guess at
-     *     overrides and lambdas there takes minutes, and finds cycles that never run.
+     * @param inLibraries whether to walk libraries too. Calls then lead only to the overrides and lambdas that the same
+     *     initializer has made, since a guess at all others takes minutes, and finds cycles that never run.
      */
     InitializerCycles(Catalog catalog, boolean inLibraries) {
         this.inLibraries = inLibraries;
@@ -121,7 +121,14 @@ final class InitializerCycles {
      *
      * @param borrowed the fields of unfinished classes that it has read since it last set one of its own
      */
-    private record Running(String type, Set<Symbol> methods, Set<Symbol> borrowed) {}
+    private record Running(String type, Set<Symbol> methods, Set<Symbol> borrowed, Callables made) {}
+
+    /** The classes of the objects, and the lambdas, that a call may lead to. */
+    private record Callables(Set<String> types, List<Lambda> lambdas) {
+        Callables() {
+            this(new LinkedHashSet<>(), new ArrayList<>());
+        }
+    }
 
     /** Goes through initializers as the JVM would from one class, taking every branch. */
     private final class Walk {
@@ -135,12 +142,12 @@ final class InitializerCycles {
 
         private final List<Running> running = new ArrayList<>();
         private final Map<Symbol, Set<Symbol>> derived = new HashMap<>();
-        private final Set<String> made = new LinkedHashSet<>();
-        private final List<Lambda> lambdas = new ArrayList<>();
+        private final Callables madeByAny = new Callables();
 
         void start(String type) {
             if (isWalked.test(type) && started.add(type)) {
-                running.add(new Running(type, new HashSet<>(), new HashSet<>()));
+                running.add(
+                        new Running(type, new HashSet<>(), new HashSet<>(), inLibraries ? new Callables() : madeByAny));
                 start(catalog.classes.header(type).superclass());
                 run(catalog.classes.declared(type, CLASS_INIT_NAME, "()V"));
                 running.removeLast();
@@ -168,12 +175,12 @@ final class InitializerCycles {
                 switch (step) {
                     case FieldInstruction access -> table = access(access, table);
                     case NewObjectInstruction object -> {
-                        made.add(object.className().asInternalName());
+                        running.getLast().made.types.add(object.className().asInternalName());
                         start(object.className().asInternalName());
                     }
                     case InvokeDynamicInstruction site -> {
                         fresh = Lambda.of(site);
-                        Stream.ofNullable(fresh).forEach(lambdas::add);
+                        Stream.ofNullable(fresh).forEach(running.getLast().made.lambdas::add);
                     }
                     case InvokeInstruction call -> {
                         Symbol callee = Symbol.of(call.method());
@@ -238,12 +245,13 @@ final class InitializerCycles {
             if (isWalked.test(callee.owner())) {
                 run(catalog.classes.resolve(callee));
             }
-            for (String type : inLibraries || callee.name().startsWith("<") ? List.<String>of() : List.copyOf(made)) {
+            Callables made = running.getLast().made;
+            for (String type : callee.name().startsWith("<") ? List.<String>of() : List.copyOf(made.types)) {
                 if (isWalked.test(type) && catalog.classes.ancestors(type).contains(callee.owner())) {
                     run(catalog.classes.resolve(new Symbol(type, callee.name(), callee.descriptor())));
                 }
             }
-            List<Lambda> called = new ArrayList<>(inLibraries ? List.of() : lambdas);
+            List<Lambda> called = new ArrayList<>(made.lambdas);
             called.removeIf(lambda -> !lambda.site().name().equalsString(callee.name())
                     || !Symbol.typeOf(lambda.site().typeSymbol().returnType()).equals(callee.owner()));
             if (given != null

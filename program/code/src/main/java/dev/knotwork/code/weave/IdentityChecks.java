@@ -34,14 +34,26 @@ final class IdentityChecks {
             return null;
         }
         boolean isEquals = method.name().equals("equals");
-        if (isEquals && !decidesOnField(code, position)) {
+        boolean decides = isEquals && (isLastUseOfVariables(code, position) || decidesOnField(code, position));
+        if (isEquals && !decides) {
             return null;
         }
         Instruction last = code.get(position - 1);
         boolean withConstant = last.opcode() == Opcode.GETSTATIC
                 || (last instanceof LoadInstruction && code.get(position - 2).opcode() == Opcode.GETSTATIC);
-        Site site = isEquals ? Site.FIELD_IN_EQUALS : withConstant ? Site.WITH_CONSTANT : Site.PLAIN;
+        Site site = decides ? Site.DECISIVE : withConstant ? Site.WITH_CONSTANT : Site.PLAIN;
         return out -> out.dup2().getstatic(SITE, site.name(), SITE).invokestatic(Emit.HOOKS, "comparing", HOOK);
+    }
+
+    /** Whether it compares two variables that the method never reads again, so that no fuller comparison follows there. */
+    private static boolean isLastUseOfVariables(List<Instruction> code, int position) {
+        return position >= 2
+                && code.get(position - 1) instanceof LoadInstruction one
+                && code.get(position - 2) instanceof LoadInstruction other
+                && code.stream()
+                        .skip(position)
+                        .noneMatch(later -> later instanceof LoadInstruction load
+                                && (load.slot() == one.slot() || load.slot() == other.slot()));
     }
 
     /** Whether it compares one field of two objects, and the method reads that field nowhere else. */

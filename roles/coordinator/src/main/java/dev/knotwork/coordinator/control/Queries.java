@@ -15,6 +15,7 @@ import dev.knotwork.protocol.Status;
 import dev.knotwork.protocol.Viewer;
 import dev.knotwork.protocol.relay.Polls;
 import dev.knotwork.values.Key;
+import dev.knotwork.values.content.Recomputable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -85,6 +86,19 @@ final class Queries {
         this.standstill = new Standstill(runs, fleet, loop.now());
     }
 
+    private String salts(Query query) {
+        String drops = SaltBook.list(ledger);
+        if (!query.arguments().contains(Recomputable.HEAP)) {
+            return drops;
+        }
+        long smallest = fleet.reports().stream()
+                .mapToLong(report -> report.vitals().heapLimit())
+                .filter(bytes -> bytes > 0)
+                .min()
+                .orElse(0);
+        return Recomputable.HEAP + " " + smallest + "\n" + drops;
+    }
+
     void answer(Link hub, Caller caller, Query query) {
         Viewer viewer = new Viewer(owner -> users.rights().mayActFor(caller, owner));
         Consumer<Object> reply = answer -> hub.send(new Reply(query.id(), true, json(viewer.seeAny(answer))), 0);
@@ -93,8 +107,7 @@ final class Queries {
             if (query.verb().equals("salts")) {
                 // Calls wait for this one, so no limit refuses it. It is plain text, since clients have no JSON parser.
                 writer.onceLedSince(
-                        loop.now() - LEASE_NANOS,
-                        () -> hub.send(new Reply(query.id(), true, SaltBook.list(ledger)), 0));
+                        loop.now() - LEASE_NANOS, () -> hub.send(new Reply(query.id(), true, salts(query)), 0));
                 return;
             }
             if (submits.answer(caller, viewer.actsFor(), query, loop.now(), reply)

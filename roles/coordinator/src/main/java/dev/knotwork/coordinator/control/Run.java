@@ -71,6 +71,9 @@ final class Run {
     /** Its client's JDK. Only workers that have it take its calls. */
     String jdk = Jdk.UNKNOWN;
 
+    /** See {@code Goodbye}. */
+    long contained;
+
     final MissingJdk missingJdk = new MissingJdk();
     final LocalFailures localFailures = new LocalFailures(this::log);
 
@@ -140,6 +143,7 @@ final class Run {
         finishedBefore = details.finished();
         expected = details.expected();
         jdk = details.jdk();
+        contained = details.contained();
         ending = cancelled && details.ending() == null ? Ending.CANCELLED : details.ending();
         awaitedUntil = details.awaited() ? now + RETURN_NANOS : Long.MIN_VALUE;
         tally.inherit(details.functions());
@@ -219,7 +223,8 @@ final class Run {
                 turn,
                 callsPerSecond(now),
                 functions.stream().limit(RECORDED_FUNCTIONS).toList(),
-                jdk);
+                jdk,
+                contained);
     }
 
     /** How many of its calls are with hubs and workers. A kept call counts less, so that it raises its run's limit by one. */
@@ -531,7 +536,8 @@ final class Run {
                 tally.executions(),
                 startedMillis,
                 age(now) / 1e9,
-                callsPerSecond(now));
+                callsPerSecond(now),
+                contained);
     }
 
     private double callsPerSecond(long now) {

@@ -378,6 +378,7 @@ final class RunBook {
 
     private void leave(Link hub, Run run, Goodbye goodbye, long now) {
         run.endAs(goodbye.ending());
+        run.contained = Math.max(run.contained, goodbye.contained());
         if (goodbye.dropsCalls() || goodbye.ending() == Ending.CANCELLED) {
             run.dropCalls();
             end(run);

@@ -3,6 +3,7 @@ package dev.knotwork.coordinator.control;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.knotwork.protocol.RunMessage.Ending;
 import dev.knotwork.protocol.RunSummary;
+import dev.knotwork.protocol.Since;
 import dev.knotwork.values.Jdk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param turn its place in the order in which runs have opened or ended
  * @param functions the totals of a run that has ended, which outlast its {@link RunParts}
  * @param jdk its client's
+ * @param contained see {@code Goodbye}
  */
 record RunDetails(
         long startedMillis,
@@ -27,7 +29,8 @@ record RunDetails(
         long turn,
         double callsPerSecond,
         List<RunSummary.Totals> functions,
-        String jdk) {
+        String jdk,
+        @Since(2) long contained) {
 
     static RunDetails of(Change.Details change, boolean cancelled) {
         ObjectNode tree = Json.read(change.json(), ObjectNode.class);

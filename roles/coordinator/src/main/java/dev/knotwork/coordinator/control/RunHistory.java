@@ -1,6 +1,7 @@
 package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.RunRecord;
+import dev.knotwork.protocol.Since;
 import dev.knotwork.protocol.Status;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -37,10 +38,22 @@ final class RunHistory {
             long expected,
             long executions,
             long startedMillis,
-            double seconds) {
+            double seconds,
+            @Since(2) long contained) {
         Status.Run status() {
             return new Status.Run(
-                    id, name, user, state, accepted, finished, expected, executions, startedMillis, seconds, 0);
+                    id,
+                    name,
+                    user,
+                    state,
+                    accepted,
+                    finished,
+                    expected,
+                    executions,
+                    startedMillis,
+                    seconds,
+                    0,
+                    contained);
         }
     }
 
@@ -73,7 +86,8 @@ final class RunHistory {
                 run.expected(),
                 run.executions(),
                 run.startedMillis(),
-                run.seconds());
+                run.seconds(),
+                run.contained());
         return row(ENDED + run.id(), millisOf(run), run.user(), ended);
     }
 

@@ -96,7 +96,8 @@ final class SubmittedViews {
                 latest.executions(),
                 order.millis(),
                 Math.max(latest.seconds(), ((end == null ? clock.millis() : end.millis()) - order.millis()) / 1e3),
-                callsPerSecond(submission, latest, now));
+                callsPerSecond(submission, latest, now),
+                latest.contained());
     }
 
     /** What earlier attempts finished comes back at once, and says nothing of how long the rest will take. */

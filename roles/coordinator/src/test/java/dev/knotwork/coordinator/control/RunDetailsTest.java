@@ -23,6 +23,6 @@ class RunDetailsTest {
 
         assertThat(details)
                 .isEqualTo(new RunDetails(
-                        5, 3, 4, ending, false, 0, 0, List.of(new RunSummary.Totals("f", 6, 7, 8, 9)), Jdk.UNKNOWN));
+                        5, 3, 4, ending, false, 0, 0, List.of(new RunSummary.Totals("f", 6, 7, 8, 9)), Jdk.UNKNOWN, 0));
     }
 }

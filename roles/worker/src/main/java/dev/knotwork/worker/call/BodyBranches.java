@@ -7,6 +7,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
+import dev.knotwork.worker.core.HeapTrial;
 import dev.knotwork.worker.core.ItemRows;
 import dev.knotwork.worker.core.MapItems;
 import dev.knotwork.worker.core.Outcome;
@@ -347,7 +348,7 @@ final class BodyBranches extends MapItems {
 
     @Override
     protected int admissible() {
-        int room = frame.admissible(footprint.bytes());
+        int room = HeapTrial.isOn(frame) ? 0 : frame.admissible(footprint.bytes());
         return room == 0 && turnsUnderWay.get() == 0 ? 1 : room;
     }
 

@@ -21,6 +21,7 @@ import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.content.Origins;
 import dev.knotwork.worker.core.Attempt;
+import dev.knotwork.worker.core.HeapTrial;
 import dev.knotwork.worker.core.Outcome;
 import dev.knotwork.worker.slot.RunLane;
 import dev.knotwork.worker.slot.Tally;
@@ -224,7 +225,7 @@ final class CallDispatcher implements Dispatcher {
         BodyBranches branches = new BodyBranches(strand, batch);
         BodyFork fork = new BodyFork(forker, open, branches);
         branches.fork = fork;
-        if (program.lessons.joinUnderLock.contains(forker.name())) {
+        if (program.lessons.joinUnderLock.contains(forker.name()) || HeapTrial.isOn(strand.frame)) {
             branches.run(strand);
         } else {
             branches.isOneOfManyForks = batch.isOrdered() && ++strand.forks > ForkCalls.SINGLE;

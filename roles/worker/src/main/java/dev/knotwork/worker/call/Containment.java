@@ -7,6 +7,7 @@ import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.inputs.CallInputs;
 import dev.knotwork.code.inputs.Circumstances;
+import dev.knotwork.code.inputs.Footnotes;
 import dev.knotwork.values.Key;
 import dev.knotwork.values.call.ContainedCall;
 import dev.knotwork.values.call.ContainedSignature;
@@ -73,10 +74,9 @@ final class Containment {
         }
         byte[] kept = keep(function, strand, arguments, harm.reason, store);
         boolean isOfRun = harm == Harm.TIME && LongCalls.isRunsLimitShortest(function);
-        function.dispatcher
-                .machine()
-                .footnotes
-                .restsOn(isOfRun ? Circumstances.CALL_LIMIT : Circumstances.SURROUNDINGS, strand.frame.inputs());
+        Footnotes footnotes = function.dispatcher.machine().footnotes;
+        footnotes.restsOn(isOfRun ? Circumstances.CALL_LIMIT : Circumstances.SURROUNDINGS, strand.frame.inputs());
+        Harm.librariesOf(bytes).forEach(libraries -> footnotes.inherit(libraries, strand.frame.inputs(), false));
         Origins below = asked.isAboveFirstAnswer() ? Origins.UNKNOWN.outlasting(asked.cuts()) : Origins.NONE;
         strand.frame.cameOf(below.madeAt(System.currentTimeMillis()));
         return kept;
@@ -239,9 +239,15 @@ final class Containment {
             return Outcomes.failure(String.valueOf(changed.getMessage()));
         }
         if (ofCallee != null || harm == null) {
-            return ofCallee;
+            return ofCallee == null ? null : withLibraries(ofCallee, function);
         }
-        return isOnTrial(strand.frame) && strand.caller == null ? harm.provenIn(function.label(), "") : null;
+        return isOnTrial(strand.frame) && strand.caller == null
+                ? withLibraries(harm.provenIn(function.label(), ""), function)
+                : null;
+    }
+
+    static byte[] withLibraries(byte[] harm, Function function) {
+        return Harm.restingOn(harm, function.dispatcher.machine().footnotes.ofLibraries());
     }
 
     /** Refuses a first answer that has been given a failure which only its own run's limit has caused. */

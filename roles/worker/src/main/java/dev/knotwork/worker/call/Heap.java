@@ -13,7 +13,7 @@ import java.util.List;
  * their budget shrinks whenever a collection leaves the heap nearly full.
  */
 public final class Heap {
-    private static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
+    public static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
     static final long RESULT_CACHE_BYTES = MAX_BYTES / 12;
     static final long CHUNK_CACHE_BYTES = MAX_BYTES / 12;

@@ -186,7 +186,8 @@ public final class LongCalls {
         return beside(function, () -> {
                     ((ChildAttempt) frame).checkUnchanged();
                     return earlier == null
-                            ? Harm.TIME.provenIn(function.label(), " of " + inWords(limit))
+                            ? Containment.withLibraries(
+                                    Harm.TIME.provenIn(function.label(), " of " + inWords(limit)), function)
                             : Outcomes.failure(function.label() + " went on until its limit after " + earlier);
                 })
                 .orTimeout(CHECK_WAIT_MILLIS, TimeUnit.MILLISECONDS)

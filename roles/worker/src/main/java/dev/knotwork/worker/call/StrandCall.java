@@ -95,6 +95,11 @@ final class StrandCall implements RunningCall {
     }
 
     @Override
+    public void restingOnMoreLibraries() {
+        LibraryWitness.tell(dispatcher.machine().footnotes);
+    }
+
+    @Override
     public void spoilCopy() {
         program.spoil();
     }

@@ -87,6 +87,11 @@ public final class HeapTrial {
         }
     }
 
+    /** Whether a full heap would be kept as this attempt's own, so that its lambdas must hold no more at once than a loop's do. */
+    public static boolean isOn(Attempt frame) {
+        return of(frame) != null;
+    }
+
     /** Comes at a loop of a call's code, while {@link StopCheck} is on. */
     public static void throwIfPressing(Attempt frame) {
         HeapTrial trial = isPressing ? of(frame) : null;

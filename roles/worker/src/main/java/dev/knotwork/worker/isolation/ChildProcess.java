@@ -43,7 +43,8 @@ public final class ChildProcess {
     private static final int NOT_STARTED = -1;
 
     /** @param lastCalls see {@link LastCallFile#read} */
-    record Ending(int status, List<Long> lastCalls) {}
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Ending(int status, List<Long> lastCalls, byte[] libraries) {}
 
     final Pipe pipe = new Pipe();
 
@@ -72,7 +73,7 @@ public final class ChildProcess {
                 ended.complete(live(command, slots));
             } catch (IOException e) {
                 LOG.warn("Cannot start a child process: {}", e.toString());
-                ended.complete(new Ending(NOT_STARTED, List.of()));
+                ended.complete(new Ending(NOT_STARTED, List.of(), new byte[0]));
             }
             started.complete(false);
         });
@@ -109,7 +110,7 @@ public final class ChildProcess {
             }
         });
         kill();
-        return new Ending(process.join().onExit().join().exitValue(), lastCalls.read());
+        return new Ending(process.join().onExit().join().exitValue(), lastCalls.read(), lastCalls.readLibraries());
     }
 
     private static SocketChannel accept(ServerSocketChannel door, Process child) throws IOException {

@@ -282,7 +282,7 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         } else if (wasSolo && !running.isEmpty()) {
             IsolatedAttempt victim = running.getFirst();
             if (!pardoned) {
-                blame(victim, ending.status());
+                blame(victim, ending);
             } else if (victim.pardons > MOST_TRIALS) {
                 forSolo.remove(victim);
                 finished(
@@ -341,7 +341,8 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         }
     }
 
-    private void blame(IsolatedAttempt culprit, int status) {
+    private void blame(IsolatedAttempt culprit, ChildProcess.Ending ending) {
+        int status = ending.status();
         if (isKill(status) && ++culprit.kills < KILLS_FOR_BLAME) {
             return;
         }
@@ -357,7 +358,7 @@ public final class IsolatedCalls implements Isolation, ChildSession.Owner {
         };
         LOG.warn("{}", Outcomes.describe(failure));
         forSolo.remove(culprit);
-        finished(culprit, failure);
+        finished(culprit, Harm.restingOn(failure, ending.libraries()));
         functions.crashed(culprit.function, now);
         takeWaiting(other -> other.function == culprit.function)
                 .forEach(other -> queueFor(other).add(other));

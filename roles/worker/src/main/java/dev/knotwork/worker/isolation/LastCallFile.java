@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Says which attempt each slot of a child process ran last. It is a mapped file, so it outlives the child however that
+ * Says which attempt each slot of a child process ran last, and which native libraries it had. It is a mapped file, so it outlives the child however that
  * dies.
  */
 public final class LastCallFile implements Slots.Witness {
@@ -23,13 +23,30 @@ public final class LastCallFile implements Slots.Witness {
     private static final int ENTERED_AT = 8;
     private static final int RUNNING_AT = 16;
 
+    /** A length and a footnote. It has room for the most libraries that a program may load, with the longest paths. */
+    private static final int LIBRARIES_BYTES = 512 << 10;
+
     private final ByteBuffer page;
+    private final ByteBuffer libraries;
 
     public LastCallFile(Path file, int slots) throws IOException {
         try (FileChannel channel =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             page = channel.map(FileChannel.MapMode.READ_WRITE, 0, (long) (slots + Slots.RESERVES) * SLOT_BYTES);
+            libraries = channel.map(FileChannel.MapMode.READ_WRITE, page.capacity(), LIBRARIES_BYTES);
         }
+    }
+
+    /** Only one thread may call it at a time. */
+    public void noteLibraries(byte[] footnote) {
+        libraries.put(Integer.BYTES, footnote).putInt(0, footnote.length);
+    }
+
+    /** Those of the program that has last added one. */
+    byte[] readLibraries() {
+        byte[] footnote = new byte[libraries.getInt(0)];
+        libraries.get(Integer.BYTES, footnote);
+        return footnote;
     }
 
     @Override
