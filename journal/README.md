@@ -208,6 +208,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [one-map-for-clients](one-map-for-clients.md) | Lists and ranges leave through one queue. | Yes |
 | [from-exec-to-exit](from-exec-to-exit.md) | Where a command's time goes |
 | [python-client](python-client.md) | Handles, arrays and futures, beside Dask |
+| [checked-explanations](checked-explanations.md) | `diff` and `inspect` claim only what they have checked. |
 | [records-of-runs](records-of-runs.md) | What `inspect` and `diff` know of a run |
 
 ## Failures

@@ -1,6 +1,6 @@
 # `inspect` showed a later run's first answer
 
-*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md).*
+*This entry describes [work whose code is not in this history](../work-that-was-set-aside.md). The fix was [made again](24.2-inspect-and-replay-say-what-is-not-so.md).*
 
 **How it showed.** A review ran a program twice, freed first answers with an age between the two runs, and ran it again. `inspect` of the second run then printed the third run's first answers as its own, with no warning.
 

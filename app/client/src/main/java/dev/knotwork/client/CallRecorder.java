@@ -94,6 +94,14 @@ public final class CallRecorder {
         }
     }
 
+    /** Counts a call that there was no room to keep. */
+    public synchronized void skip() {
+        if (!isClosed) {
+            seal();
+            calls++;
+        }
+    }
+
     private byte[] kept(byte[] outcome) {
         if (outcome.length <= SMALL_OUTCOME_BYTES) {
             return outcome;

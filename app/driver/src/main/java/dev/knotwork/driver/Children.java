@@ -23,8 +23,8 @@ public final class Children extends MainDispatcher {
     /** Whether the body calls from several threads. Then all its calls are sorted, so that they keep their numbers. */
     private boolean unordered;
 
-    /** A class initializer's calls are not the body's own. */
-    private int initializers;
+    /** A class initializer's calls are not the body's own, but those of other threads meanwhile are. */
+    private final ThreadLocal<Integer> initializers = ThreadLocal.withInitial(() -> 0);
 
     public Children(Session session, Runnable beforeCall) {
         super(session, true, null, beforeCall, JarRun::refuseExit);
@@ -59,7 +59,7 @@ public final class Children extends MainDispatcher {
     }
 
     private synchronized void note(Routine function, @Nullable Object[] arguments) {
-        if (made == null || initializers > 0) {
+        if (made == null || initializers.get() > 0) {
             return;
         }
         // A parallel stream's first calls may all be on the body's own thread.
@@ -82,7 +82,7 @@ public final class Children extends MainDispatcher {
 
     @Override
     public void initializing(int change) {
-        initializers += change;
+        initializers.set(initializers.get() + change);
         super.initializing(change);
     }
 }

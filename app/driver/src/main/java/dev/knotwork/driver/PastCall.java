@@ -4,10 +4,12 @@ import dev.knotwork.Contained;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.load.Edition;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.call.Arguments;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
 import dev.knotwork.values.call.Signature;
+import dev.knotwork.values.form.SideWalks;
 import dev.knotwork.values.show.Preview;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class PastCall {
     /** Stands for the result of a call that threw, or that has none to show. */
     public record Thrown(String text) {
-        static final Thrown GONE = new Thrown("It needs a first answer that is no longer saved.");
+        static final Thrown GONE =
+                new Thrown("It needs a first answer that is no longer saved, or that `forget` may have freed.");
 
         public boolean isGone() {
             return equals(GONE);
@@ -151,6 +154,13 @@ public final class PastCall {
     /** The call whose body made it, or null for a top-level one. */
     public @Nullable PastCall parent() {
         return parent;
+    }
+
+    /** A digest of one of its values, or null if that has none. */
+    public @Nullable Key digestOf(@Nullable Object value) {
+        return value instanceof Thrown
+                ? null
+                : program.<@Nullable Key>inside(() -> SideWalks.tryDigestOfChanges(program.program.values(), value));
     }
 
     /** Short text for one of its values. */

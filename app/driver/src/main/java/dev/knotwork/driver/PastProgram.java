@@ -1,7 +1,9 @@
 package dev.knotwork.driver;
 
+import dev.knotwork.client.SaltLease;
 import dev.knotwork.client.Session;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.load.Edition;
 import dev.knotwork.code.load.Program;
 import dev.knotwork.json.ValueJson;
@@ -30,13 +32,17 @@ public final class PastProgram {
 
     public PastProgram(Key bundle, Session session, ChunkStore chunks) {
         this.chunks = chunks;
-        dispatcher = new SavedChildren(session);
+        SaltLease salts = new SaltLease(session, true);
+        dispatcher = new SavedChildren(session, () -> edition().mayHaveLostAnswers(salts.current()));
         program = Program.load(bundle, chunks, dispatcher);
         program.values().openRefsInContext();
     }
 
     public PastCall callOf(RecordedCall call) {
-        LocalCall local = new LocalCall(program.routine(call.routine()), Abridged.restore(call.arguments(), chunks));
+        Routine asked = program.routine(call.routine());
+        Routine function =
+                asked.step() == Step.ADOPTING || asked.step() == Step.DRAFTING ? asked.at(Step.ENTRY) : asked;
+        LocalCall local = new LocalCall(function, Abridged.restore(call.arguments(), chunks));
         return new PastCall(this, null, call.number(), local, call.outcome());
     }
 

@@ -4,8 +4,10 @@ import dev.knotwork.client.Session;
 import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.code.hooks.Routine;
 import dev.knotwork.code.hooks.Watch;
+import dev.knotwork.values.call.OutOfTurn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +23,23 @@ final class SavedChildren extends MainDispatcher {
             @Nullable Object result,
             @Nullable Throwable thrown) {}
 
-    /** Leaves a body whose later calls are not wanted. */
+    /** Leaves a body whose later calls are not wanted, or cannot be known. */
     private static final class Enough extends Error {
         private static final long serialVersionUID = 1;
+
+        Enough() {
+            super("The body was left at its last call.");
+        }
     }
 
+    private final BooleanSupplier mayHaveLostAnswers;
     private List<Child> made = new ArrayList<>();
     private long wanted;
 
-    SavedChildren(Session session) {
+    /** @param mayHaveLostAnswers whether a first answer that is saved now may be a later run's */
+    SavedChildren(Session session, BooleanSupplier mayHaveLostAnswers) {
         super(session, true, null, () -> {}, JarRun::refuseExit);
+        this.mayHaveLostAnswers = mayHaveLostAnswers;
     }
 
     /** Runs a body, until it ends or has made so many calls. */
@@ -47,6 +56,9 @@ final class SavedChildren extends MainDispatcher {
     }
 
     byte[] outcomeOf(LocalCall local) {
+        if (mayBeLater(local.function())) {
+            return OutOfTurn.outcome();
+        }
         return send(local.function(), encode(local.function(), local.arguments()))
                 .call()
                 .awaitOutcome();
@@ -57,7 +69,15 @@ final class SavedChildren extends MainDispatcher {
         if (made.size() >= wanted) {
             throw new Enough();
         }
+        if (mayBeLater(function)) {
+            took(encode(function, arguments), OutOfTurn.outcome());
+            throw new Enough();
+        }
         return super.call(function, arguments);
+    }
+
+    private boolean mayBeLater(Routine function) {
+        return unchecked(() -> function.acceptsFirstAnswer() && mayHaveLostAnswers.getAsBoolean());
     }
 
     /** The static state is a worker's here, so there is none to compare. */

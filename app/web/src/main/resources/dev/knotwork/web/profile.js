@@ -13,7 +13,7 @@ export function showProfile(summary) {
     h('h3', 'Critical path ', h('small', 'the longest call, and what each waited longest for')),
     table(['Call', '>Time', '>Own', '>Waits'], path(profile), 'No long call has ended yet.'),
     h('h3', 'Slowest calls ', h('small', 'by their own time')),
-    table(['Call', '>Own', '>Times usual'], summary.functions.flatMap(it => slowest(it, profile)), 'No long call has ended yet.'));
+    table(['Call', '>Own', '>Times usual'], slowestOfAll(summary), 'No long call has ended yet.'));
 }
 
 function useOfSlots({ busyNanos, periodNanos, slots }, nanos) {
@@ -41,14 +41,18 @@ function path({ path: calls }) {
     labelled('in all', time(last.longestNanos / 1e9)), h('td'), h('td'))];
 }
 
+function slowestOfAll({ functions, profile }) {
+  return functions.flatMap(it => slowest(it, profile)).sort((a, b) => b.call.ownNanos - a.call.ownNanos).map(it => it.row);
+}
+
 /** The usual is the mean of the function's calls that are not listed. */
 function slowest({ name, executions, cpuNanos }, profile) {
-  const calls = profile.slowest.filter(call => call.function === name).sort((a, b) => a.isFirst - b.isFirst);
+  const calls = profile.slowest.filter(call => call.function === name);
   const rest = cpuNanos - sum(calls, call => call.ownNanos);
   const usual = executions > calls.length && rest > 0 && rest / (executions - calls.length);
-  return calls.map(call => h('tr', named(call), labelled('own', time(call.ownNanos / 1e9)),
+  return calls.map(call => ({ call, row: h('tr', named(call), labelled('own', time(call.ownNanos / 1e9)),
     call.isFirst ? h('td.number.quiet', { title: 'It may have loaded classes.' }, 'first on its worker')
-      : usual ? labelled('times usual', count(call.ownNanos / usual)) : h('td')));
+      : usual ? labelled('times usual', count(call.ownNanos / usual)) : h('td')) }));
 }
 
 function named(call) {

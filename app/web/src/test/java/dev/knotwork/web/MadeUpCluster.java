@@ -210,13 +210,15 @@ final class MadeUpCluster implements ClusterQuestions {
                 false,
                 3,
                 new TimedCall.Waits(20, 6 * GB, function, key));
+        TimedCall first =
+                new TimedCall(function, "Trade[id=1]", new Key(0, 3), 7 * GB, 7 * GB, true, 1, TimedCall.Waits.NONE);
         long period = (long) (seconds * GB / 4);
         return new Profile(
                 period,
                 List.of(300 * period, 790 * period, 600 * period, 20 * period),
                 800,
                 List.of(book, slow),
-                List.of(slow));
+                List.of(slow, first));
     }
 
     private static String key(Random random) {

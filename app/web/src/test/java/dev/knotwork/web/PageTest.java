@@ -84,6 +84,7 @@ class PageTest {
         awaitText("#functions", "Model.price", "83%", "1.5 ms");
         assertThat(text("#runs")).contains("nightly.jar", "42%", "34M of 80M", "1 h 23 min", "≥ 26 s");
         awaitText("#profile", "53% of 800 slots", "A chain of 3 calls of Model.book", "Trade[id=207]", "4,000");
+        assertThat(text("#profile")).containsSubsequence("Slowest calls", "first on its worker", "Trade[id=207]");
         assertThat(text("#coordinators")).contains("catching up", "120 GB free", "control");
         assertThat(text("#stalled")).contains("Model.value", "Curves.fit", "41 s");
         assertThat(text("#hot")).contains("Curves.fit", "20,000");

@@ -81,7 +81,7 @@ class PastRunsTest {
         cluster.close();
     }
 
-    private static String idOf(Command run) throws InterruptedException {
+    static String idOf(Command run) throws InterruptedException {
         Command.Result result = run.await();
         result.output();
         return result.err().replaceFirst("(?s).*?Run (\\p{XDigit}{16}).*", "$1");

@@ -7,10 +7,8 @@ import dev.knotwork.cli.common.OnInterrupt;
 import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.client.Session;
-import dev.knotwork.driver.PastCall;
 import dev.knotwork.driver.PastProgram;
 import dev.knotwork.net.Credentials;
-import dev.knotwork.protocol.RecordedCall;
 import dev.knotwork.protocol.RunRecord;
 import dev.knotwork.protocol.RunSummary;
 import dev.knotwork.values.Key;
@@ -18,7 +16,6 @@ import dev.knotwork.values.content.ChunkStore;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +33,6 @@ final class Archive implements AutoCloseable {
     private final Session session;
     private final OnInterrupt cancelling;
     private final ChunkStore chunks;
-    private final Map<Key, PastProgram> programs = new HashMap<>();
 
     Archive(ClusterOptions cluster, String name) {
         session = Session.connect(cluster.required(), Credentials.find(), name, Session.STANDARD_ERROR);
@@ -47,12 +43,11 @@ final class Archive implements AutoCloseable {
     }
 
     RecordedRun run(String id) {
-        return new RecordedRun(id, Replies.ask(session, RunRecord.class, RunRecord.READ, id), session.chunks());
-    }
-
-    PastCall open(RecordedCall call) {
-        return programs.computeIfAbsent(call.bundle(), bundle -> new PastProgram(bundle, session, chunks))
-                .callOf(call);
+        return new RecordedRun(
+                id,
+                Replies.ask(session, RunRecord.class, RunRecord.READ, id),
+                session.chunks(),
+                bundle -> new PastProgram(bundle, session, chunks));
     }
 
     /** How many bodies of each function the cluster has had to run for this command. */

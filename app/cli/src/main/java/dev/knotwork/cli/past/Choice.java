@@ -5,6 +5,7 @@ import dev.knotwork.driver.PastCall;
 import dev.knotwork.protocol.RecordedCall;
 import dev.knotwork.values.content.Envelope;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /** How {@code inspect} and {@code diff} are told which of a run's calls to look at. */
 public final class Choice {
-    private static final int MOST_LEAVES = 20_000;
+    private static final int MOST_DECODED = 20_000;
 
     @Option(
             names = "--child",
@@ -66,8 +67,8 @@ public final class Choice {
     }
 
     /** The call that the path leads to. */
-    PastCall follow(RecordedRun run, Archive archive) {
-        PastCall call = archive.open(run.call(path.getFirst()));
+    PastCall follow(RecordedRun run) {
+        PastCall call = run.open(run.call(path.getFirst()));
         for (long number : path.subList(1, path.size())) {
             List<PastCall> made = call.objectionToRunning().isPresent()
                     ? List.of()
@@ -82,15 +83,23 @@ public final class Choice {
     }
 
     /**
-     * So many of the top-level calls that it picks. Decoding costs most, so it first passes over those whose bytes lack a word
-     * that is sought. Only if that finds none does it decode all, since not every value is stored as its text.
+     * So many of the top-level calls that it picks. Decoding costs most, so in a long run it first passes over those whose
+     * bytes lack a word that is sought. Not every value is stored as its text, so it then adds a note, or decodes the rest
+     * if it has found none.
      */
-    List<PastCall> find(RecordedRun run, Archive archive, long most) {
+    List<PastCall> find(RecordedRun run, long most, List<String> notes) {
         List<String> words = terms.stream()
-                .filter(term -> term.matches("[A-Za-z_][\\x20-\\x7e]*"))
+                .filter(term -> run.record.calls() > MOST_DECODED && term.matches("[A-Za-z_][\\x20-\\x7e]*"))
                 .toList();
-        List<PastCall> found = find(run, archive, most, call -> mayHave(call, words));
-        return found.isEmpty() && !words.isEmpty() ? find(run, archive, most, call -> !mayHave(call, words)) : found;
+        List<PastCall> found = findAmong(run, most, call -> mayHave(call, words));
+        if (words.isEmpty()) {
+            return found;
+        } else if (found.isEmpty()) {
+            return findAmong(run, most, call -> !mayHave(call, words));
+        }
+        notes.add("Run " + run.id + " is long, so only calls that store " + String.join(" and ", words)
+                + " as plain text were searched.");
+        return found;
     }
 
     private static boolean mayHave(RecordedCall call, List<String> words) {
@@ -101,11 +110,11 @@ public final class Choice {
         return words.stream().allMatch(bytes::contains);
     }
 
-    private List<PastCall> find(RecordedRun run, Archive archive, long most, Predicate<RecordedCall> mayMatch) {
+    private List<PastCall> findAmong(RecordedRun run, long most, Predicate<RecordedCall> mayMatch) {
         Predicate<PastCall> matches = matcher();
         List<PastCall> found = new ArrayList<>();
         for (RecordedCall recorded : run) {
-            PastCall call = mayMatch.test(recorded) ? archive.open(recorded) : null;
+            PastCall call = mayMatch.test(recorded) ? run.open(recorded) : null;
             if (call != null && matches.test(call) && found.add(call) && found.size() >= most) {
                 break;
             }
@@ -114,48 +123,42 @@ public final class Choice {
     }
 
     Predicate<PastCall> matcher() {
-        Term result = value == null ? null : Term.of(value);
-        List<Term> inArguments = terms.stream().map(Term::of).toList();
+        Term result = value == null ? null : Term.of(value, true);
+        List<Term> inArguments =
+                terms.stream().map(term -> Term.of(term, false)).toList();
         return call -> {
-            if (result != null && !result.isIn(Parts.leaves(resultOf(call), Integer.MAX_VALUE >> 8))) {
+            if (result != null && !Parts.hasLeaf(resultOf(call), true, result::is)) {
                 return false;
             }
-            List<@Nullable Object> leaves = new ArrayList<>();
-            if (!inArguments.isEmpty()) {
-                call.arguments().forEach(argument -> leaves.addAll(Parts.leaves(argument, MOST_LEAVES)));
-            }
-            return inArguments.stream().allMatch(term -> term.isIn(leaves));
+            List<@Nullable Object> arguments = inArguments.isEmpty() ? List.of() : call.arguments();
+            return inArguments.stream().allMatch(term -> Parts.hasLeaf(arguments, false, term::is));
         };
     }
 
-    /** @param slack half of the last digit that was typed, if it is a number */
-    private record Term(String text, double number, double slack) {
-        static Term of(String text) {
+    /** @param slack half of the last digit that was typed, if it is a number that may be rounded */
+    private record Term(String text, @Nullable BigDecimal number, double slack) {
+        static Term of(String text, boolean mayBeRounded) {
             try {
                 BigDecimal number = new BigDecimal(text);
-                return new Term(text, number.doubleValue(), number.ulp().doubleValue() / 2);
+                return new Term(text, number, mayBeRounded ? number.ulp().doubleValue() / 2 : 0);
             } catch (NumberFormatException _) {
-                return new Term(text, Double.NaN, 0);
+                return new Term(text, null, 0);
             }
         }
 
-        boolean isIn(List<@Nullable Object> leaves) {
-            for (Object leaf : leaves) {
-                if (is(leaf)) {
-                    return true;
-                }
-            }
-            return false;
-        }
-
-        private boolean is(@Nullable Object leaf) {
+        boolean is(@Nullable Object leaf) {
             if (leaf instanceof PastCall.Thrown thrown) {
                 return thrown.text().contains(text);
+            } else if (number == null) {
+                return text.equals(Parts.text(leaf));
             }
-            boolean isRounded = leaf instanceof Double || leaf instanceof Float || leaf instanceof BigDecimal;
-            return (isRounded && leaf instanceof Number amount && Double.isFinite(amount.doubleValue()))
-                    ? Math.abs(amount.doubleValue() - number) <= slack
-                    : text.equals(Parts.text(leaf));
+            return switch (leaf) {
+                case Double amount -> Math.abs(amount - number.doubleValue()) <= slack;
+                case Float amount -> amount == number.floatValue() || Math.abs(amount - number.doubleValue()) <= slack;
+                case BigDecimal amount ->
+                    amount.subtract(number, MathContext.DECIMAL64).abs().doubleValue() <= slack;
+                case null, default -> text.equals(Parts.text(leaf));
+            };
         }
     }
 }

@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,7 @@ final class Parts {
                 fields.addAll(
                         0,
                         Arrays.stream(owner.getDeclaredFields())
-                                .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
+                                .filter(field -> !Modifier.isStatic(field.getModifiers()))
                                 .filter(field -> !field.isAnnotationPresent(Cache.class))
                                 .toList());
             }
@@ -116,23 +119,49 @@ final class Parts {
                 if (seen++ == most) {
                     return leaves;
                 }
-                if (next instanceof Map<?, ?> map) {
-                    open.add(map.keySet());
-                    open.add(map.values());
-                    continue;
-                }
-                Collection<? extends @Nullable Object> inside = next instanceof Collection<?> all ? all : items(next);
-                Map<String, @Nullable Object> members = inside == null ? members(next) : null;
-                if (inside != null) {
-                    open.add(inside);
-                } else if (members != null) {
-                    open.add(members.values());
-                } else {
+                List<Collection<? extends @Nullable Object>> inside = inside(next);
+                if (inside.isEmpty()) {
                     leaves.add(next);
                 }
+                open.addAll(inside);
             }
         }
         return leaves;
+    }
+
+    /** Whether any value in it that has no parts passes a test. It looks at all of them, until one does. */
+    static boolean hasLeaf(@Nullable Object value, boolean opensRefs, Predicate<@Nullable Object> test) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        Queue<Collection<? extends @Nullable Object>> open = new ArrayDeque<>();
+        open.add(Collections.singletonList(value));
+        while (!open.isEmpty()) {
+            for (Object next : open.remove()) {
+                List<Collection<? extends @Nullable Object>> inside = opensRefs && next instanceof Ref<?> ref
+                        ? List.of(Collections.singletonList(ref.get()))
+                        : inside(next);
+                if (inside.isEmpty()) {
+                    if (test.test(next)) {
+                        return true;
+                    }
+                } else if (seen.add(next)) {
+                    open.addAll(inside);
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Its parts, in one or two groups. A value that cannot have parts has no group. */
+    private static List<Collection<? extends @Nullable Object>> inside(@Nullable Object value) {
+        if (value instanceof Map<?, ?> map) {
+            return List.of(map.keySet(), map.values());
+        }
+        Collection<? extends @Nullable Object> items = value instanceof Collection<?> all ? all : items(value);
+        if (items != null) {
+            return List.of(items);
+        }
+        Map<String, @Nullable Object> members = members(value);
+        return members == null ? List.of() : List.of(members.values());
     }
 
     /** The part that some names and indexes lead to, in a list, which is empty if there is none. */

@@ -2,6 +2,8 @@ package dev.knotwork.cli.past;
 
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.text.Units;
+import dev.knotwork.driver.PastCall;
+import dev.knotwork.driver.PastProgram;
 import dev.knotwork.protocol.RecordPart;
 import dev.knotwork.protocol.RecordedCall;
 import dev.knotwork.protocol.RunRecord;
@@ -15,6 +17,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /** Reads a run's top-level calls, one part of its record at a time. */
 final class RecordedRun implements Iterable<RecordedCall> {
@@ -37,15 +41,24 @@ final class RecordedRun implements Iterable<RecordedCall> {
     /** While these are reachable, the code and content of the parts that have been read stay stored. */
     private final List<Key> held = new ArrayList<>();
 
+    /** No other run shares these, since a body may fill a static cache. */
+    private final Map<Key, PastProgram> programs = new HashMap<>();
+
+    private final Function<Key, PastProgram> loader;
     private long missing;
 
-    RecordedRun(String id, RunRecord record, ChunkStore chunks) {
+    RecordedRun(String id, RunRecord record, ChunkStore chunks, Function<Key, PastProgram> loader) {
         this.id = id;
         this.record = record;
         this.chunks = chunks;
+        this.loader = loader;
         last = fetch(record.high(), record.low())
                 .orElseThrow(() -> new KnotworkException("The calls of run " + id + " have been forgotten."));
         parts.put(last.first(), new RecordPart.Earlier(last.first(), record.high(), record.low()));
+    }
+
+    PastCall open(RecordedCall call) {
+        return programs.computeIfAbsent(call.bundle(), loader).callOf(call);
     }
 
     RecordedCall call(long number) {

@@ -11,6 +11,7 @@ import dev.knotwork.driver.PastCall;
 import dev.knotwork.values.UserText;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ public final class RunComparison {
         this.before = before;
         this.after = after;
         this.choice = choice;
-        top = new TopLevelPairs(archive, before, after);
+        top = new TopLevelPairs(before, after);
     }
 
     /** Returns the exit status. */
@@ -72,13 +73,7 @@ public final class RunComparison {
         } else if (top.areFew()) {
             pairs = top.all();
         } else {
-            TopLevelPairs.InOrder order = top.inOrder(SHOWN);
-            say("Taken in order, " + Units.count(order.differing()) + " of " + Units.count(order.compared())
-                    + " calls differ. To choose one, use --with, --value or --child.");
-            if (before.record.calls() != after.record.calls()) {
-                say("One run has more calls, so that count may compare calls that do not belong together.");
-            }
-            pairs = order.first().stream().map(this::withPartner).toList();
+            pairs = tally();
         }
         List<Movement> all = movements(pairs);
         if (all.size() == 1) {
@@ -96,6 +91,25 @@ public final class RunComparison {
                 .orElse(null);
     }
 
+    private List<Pair> tally() {
+        TopLevelPairs.Tally tally = top.tally(SHOWN);
+        say(Units.count(tally.differing()) + " of " + Units.count(tally.compared()) + " calls differ"
+                + (choice.part.isEmpty() ? "" : " in their whole results")
+                + ". To choose one, use --with, --value or --child.");
+        if (tally.guessed() > 0) {
+            say(Units.count(tally.guessed()) + " have no call with equal arguments in run " + before.id
+                    + ". They were set against its other calls in order, which is a guess.");
+        }
+        if (tally.added() + tally.removed() > 0) {
+            say(Units.count(tally.added() + tally.removed()) + " calls of run "
+                    + (tally.added() > 0 ? after : before).id + " were left with no call to compare.");
+        }
+        if (tally.differing() > SHOWN) {
+            say("Only the first " + SHOWN + " that differ are ranked below. Others may have moved more.");
+        }
+        return tally.first().stream().map(this::withPartner).toList();
+    }
+
     private Pair withPartner(PastCall later) {
         return new Pair(top.partnerOf(later), later);
     }
@@ -108,12 +122,12 @@ public final class RunComparison {
                 return pairs;
             }
         } else {
-            List<PastCall> later = choice.find(after, archive, SHOWN);
+            List<PastCall> later = firstFound(after);
             if (!later.isEmpty()) {
                 return later.stream().map(this::withPartner).toList();
             }
-            TopLevelPairs reversed = new TopLevelPairs(archive, /* before= */ after, /* after= */ before);
-            List<PastCall> earlier = choice.find(before, archive, SHOWN);
+            TopLevelPairs reversed = new TopLevelPairs(/* before= */ after, /* after= */ before);
+            List<PastCall> earlier = firstFound(before);
             if (!earlier.isEmpty()) {
                 return earlier.stream()
                         .map(call -> new Pair(call, reversed.partnerOf(call)))
@@ -123,8 +137,17 @@ public final class RunComparison {
         throw new KnotworkException("No top-level call of either run has all of that.");
     }
 
+    private List<PastCall> firstFound(RecordedRun run) {
+        List<PastCall> calls = choice.find(run, SHOWN + 1, notes);
+        if (calls.size() > SHOWN) {
+            say("Only the first " + SHOWN + " calls of run " + run.id
+                    + " that have that are compared. Others may have moved more.");
+        }
+        return calls.stream().limit(SHOWN).toList();
+    }
+
     private List<PastCall> found(RecordedRun run) {
-        List<PastCall> calls = choice.find(run, archive, 5L * TopLevelPairs.MOST_PAIRED + 1);
+        List<PastCall> calls = choice.find(run, 5L * TopLevelPairs.MOST_PAIRED + 1, notes);
         if (calls.size() > 5 * TopLevelPairs.MOST_PAIRED) {
             throw new KnotworkException("Over " + Units.count(calls.size() - 1) + " calls of run " + run.id
                     + " have that. Add another --with.");
@@ -134,7 +157,7 @@ public final class RunComparison {
 
     /** The numbers are the later run's. */
     private Movement chooseByPath() {
-        Movement call = Movement.of(withPartner(archive.open(after.call(choice.path.getFirst()))), choice);
+        Movement call = Movement.of(withPartner(after.open(after.call(choice.path.getFirst()))), choice);
         for (long number : choice.path.subList(1, choice.path.size())) {
             List<Movement> children = call.isInBoth() ? childrenOf(call) : List.of();
             if (number >= children.size() || children.get((int) number).after() == null) {
@@ -164,6 +187,7 @@ public final class RunComparison {
 
     private void descend(Movement start) {
         Movement call = start;
+        List<String> editsAbove = new ArrayList<>();
         for (int level = 0; level < MOST_LEVELS; level++) {
             say("");
             say(nameOf(call, level > 0));
@@ -177,6 +201,7 @@ public final class RunComparison {
                 say(STEP
                         + (why.isEmpty() ? "It is the same call." : "It could not take the saved result, because of:"));
                 why.forEach(reason -> say(STEP + STEP + reason));
+                reasons.possible(call).forEach(edit -> say(STEP + STEP + edit));
                 return;
             }
             Reasons.some(call.changes()).forEach(line -> say(STEP + line));
@@ -185,9 +210,10 @@ public final class RunComparison {
             report(children, STEP);
             Movement next = toFollow(call, children);
             if (next == null) {
-                conclude(call);
+                conclude(call, editsAbove);
                 return;
             }
+            editsAbove.addAll(reasons.edits(call));
             call = next;
         }
         say("It goes deeper. Go on with --child " + CallText.pathOf(call.either()));
@@ -200,12 +226,15 @@ public final class RunComparison {
     private static @Nullable Movement toFollow(Movement parent, List<Movement> children) {
         List<Movement> moved =
                 largestFirst(children).stream().filter(Movement::isInBoth).toList();
-        Set<String> given = parent.inArguments().stream().map(Change::values).collect(Collectors.toSet());
+        Set<String> given =
+                parent.inArguments().listed().stream().map(Change::values).collect(Collectors.toSet());
         for (int i = 0; i < moved.size(); i++) {
             Movement child = moved.get(i);
             if (child.hasSameArguments()
                     || (i < MOST_TRIED
-                            && child.inArguments().stream().map(Change::values).allMatch(given::contains))) {
+                            && child.inArguments().listed().stream()
+                                    .map(Change::values)
+                                    .allMatch(given::contains))) {
                 return child;
             }
         }
@@ -225,13 +254,27 @@ public final class RunComparison {
             return;
         }
         List<Movement> moved = largestFirst(calls);
+        // Calls that only one run made have no move to rank, and must not crowd out those that have.
+        Map<Boolean, List<Movement>> byIsInBoth = moved.stream().collect(Collectors.partitioningBy(Movement::isInBoth));
+        List<Movement> single = requireNonNull(byIsInBoth.get(false));
+        List<Movement> paired = requireNonNull(byIsInBoth.get(true));
         say(indent + Units.count(moved.size()) + " of " + Units.count(calls.size()) + " calls differ"
-                + (moved.isEmpty() ? "." : moved.size() > SHOWN ? ", and these most:" : ":"));
-        moved.stream().limit(SHOWN).forEach(call -> {
+                + (moved.isEmpty()
+                        ? "."
+                        : paired.size() > SHOWN && paired.getFirst().size() > 0 ? ", and these most:" : ":"));
+        list(single, "that only one run made", indent);
+        list(paired, "whose numbers moved no more", indent);
+        reportMisses(calls, indent);
+    }
+
+    private void list(List<Movement> calls, String others, String indent) {
+        calls.stream().limit(SHOWN).forEach(call -> {
             say(indent + "  " + nameOf(call, true));
             say(indent + "  " + STEP + inOneLine(call));
         });
-        reportMisses(calls, indent);
+        if (calls.size() > SHOWN) {
+            say(indent + "  and " + Units.count(calls.size() - SHOWN) + " more " + others);
+        }
     }
 
     /** For each function, how many calls ran again to no effect, and why the first did. */
@@ -249,33 +292,50 @@ public final class RunComparison {
         });
     }
 
-    private void conclude(Movement call) {
+    private void conclude(Movement call, List<String> editsAbove) {
         PastCall old = requireNonNull(call.before());
         PastCall now = requireNonNull(call.after());
         List<String> causes = new ArrayList<>(reasons.of(call));
+        boolean isExplained = !causes.isEmpty();
+        causes.addAll(reasons.possible(call));
         Reasons.inSettings(old.edition(), now.edition())
                 .forEach(line -> causes.add(line + ", which counts if it reads that."));
-        if (causes.isEmpty()) {
+        if (!isExplained) {
+            String lead = causes.isEmpty() ? "Its arguments and code are the same. It" : "Failing that, it";
             causes.add(
                     now.function().acceptsFirstAnswer()
                             ? "It has another first answer, so the earlier one was freed, or was another caller's."
                             : old.result() instanceof PastCall.Thrown || now.result() instanceof PastCall.Thrown
-                                    ? "Its arguments and code are the same. It failed in one run by circumstance, which is never saved."
-                                    : "Its arguments and code are the same. It may depend on its machine, or not be pure: try `knotwork run --verify`.");
+                                    ? lead + " failed in one run by circumstance, which is never saved."
+                                    : lead
+                                            + " may depend on its machine, or not be pure: try `knotwork run --verify`.");
         }
         say("");
         say("The cause is in " + now.function().label() + ", at " + CallText.pathOf(now) + ":");
         causes.forEach(cause -> say(STEP + cause));
+        Set<String> named = causes.stream().map(Reasons::subjectOf).collect(Collectors.toCollection(HashSet::new));
+        List<String> others = new ArrayList<>();
+        for (String edit : editsAbove) {
+            if (named.add(Reasons.subjectOf(edit))) {
+                others.add(edit);
+            }
+        }
+        if (!others.isEmpty()) {
+            say("That explains only this call. These edits may have moved the calls above it more:");
+            others.forEach(edit -> say(STEP + edit));
+        }
     }
 
     private static String nameOf(Movement call, boolean followsParent) {
-        return CallText.pathOf(call.either()) + "  " + CallText.inShort(call.either(), followsParent);
+        return CallText.pathOf(call.either()) + "  " + CallText.inShort(call.either(), followsParent)
+                + (call.before() == null || call.after() == null || call.hasSameArguments()
+                        ? ""
+                        : "  (guessed to be the earlier " + CallText.pathOf(call.before()) + ")");
     }
 
     private String inOneLine(Movement call) {
         if (call.isInBoth()) {
-            int more = call.changes().size() - 1;
-            return call.changes().getFirst() + (more == 0 ? "" : ", and more");
+            return call.changes().largest() + (call.changes().count() == 1 ? "" : ", and more");
         }
         return "Only run " + (call.before() == null ? after : before).id + " made it: "
                 + call.either().preview(choice.resultOf(call.either()));

@@ -7,6 +7,7 @@ import dev.knotwork.cli.common.Replies;
 import dev.knotwork.cli.text.Units;
 import dev.knotwork.code.load.Edition;
 import dev.knotwork.driver.PastCall;
+import dev.knotwork.values.Key;
 import dev.knotwork.values.UserText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -59,10 +60,10 @@ public final class RunInspection {
     private void look() {
         long most = Math.max(2, limit + 1L);
         if (choice.path.isEmpty()) {
-            calls = choice.find(run, archive, most);
+            calls = choice.find(run, most, notes);
             notes.addAll(run.gaps());
         } else {
-            open(choice.follow(run, archive), choice.isSearch() ? Long.MAX_VALUE : most);
+            open(choice.follow(run), choice.isSearch() ? Long.MAX_VALUE : most);
             calls = calls.stream().filter(choice.matcher()).limit(most).toList();
         }
         if (choice.isSearch() && calls.isEmpty()) {
@@ -91,10 +92,13 @@ public final class RunInspection {
         Object then = call.result();
         boolean bothThrew = then instanceof PastCall.Thrown && body.result() instanceof PastCall.Thrown;
         if (body.children().size() < most && !bothThrew) {
-            Changes.between("its result", then, body.result()).stream()
-                    .findFirst()
-                    .ifPresent(change -> notes.add(label + " ends otherwise here, so these may not be the calls that it"
-                            + " made in the run. " + change));
+            Changes changes = Changes.between("its result", then, body.result());
+            // The object that the body has just made may have filled caches, which do not count.
+            Key digest = changes.isEmpty() ? null : call.digestOf(then);
+            if (!changes.isEmpty() && (digest == null || !digest.equals(call.digestOf(body.result())))) {
+                notes.add(label + " ends otherwise here, so these may not be the calls that it made in the run. "
+                        + changes.largest());
+            }
         }
         return body.children();
     }

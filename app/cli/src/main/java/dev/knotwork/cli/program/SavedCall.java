@@ -11,6 +11,7 @@ import dev.knotwork.client.Session;
 import dev.knotwork.client.TopLevelCall;
 import dev.knotwork.code.inputs.SavedSettings;
 import dev.knotwork.code.library.Launch;
+import dev.knotwork.code.load.Edition;
 import dev.knotwork.code.load.Environments;
 import dev.knotwork.code.load.Program;
 import dev.knotwork.code.settings.Environment;
@@ -53,8 +54,12 @@ record SavedCall(
      * What the bytes mean.
      *
      * @param layouts those of the arguments' classes, by name
+     * @param parameters their names, if the class file had them. It is null in the files of 0.3.0 and earlier.
      */
-    record Context(SortedMap<String, String> layouts, SavedSettings settings) {}
+    record Context(
+            SortedMap<String, String> layouts,
+            SavedSettings settings,
+            @JsonSetter(nulls = Nulls.SET) @Nullable List<String> parameters) {}
 
     record Chunk(Key key, byte[] bytes) {}
 
@@ -136,7 +141,8 @@ record SavedCall(
         if (!whole) {
             layouts.putAll(Layouts.met(program.values()));
         }
-        Context context = new Context(layouts, SavedSettings.of(environment));
+        Context context = new Context(
+                layouts, SavedSettings.of(environment), new Edition(program).parameterNames(call.function()));
         Path folder = Files.createDirectories(Path.of(System.getProperty("user.home"), ".cache", "knotwork-calls"));
         Path file = Files.createTempFile(folder, System.currentTimeMillis() + "-", SUFFIX);
         JSON.writeValue(
@@ -177,6 +183,9 @@ record SavedCall(
                     + " fields. Run the program again if you have changed either.");
             return call;
         }
+        if (context.parameters != null) {
+            requireSamePlaces(call, context.parameters, new Edition(program).parameterNames(call.function()));
+        }
         context.settings.apply();
         context.layouts.forEach((name, layout) -> requireSame(name, layout.equals(Layouts.of(program.values(), name))));
         // A parameter's type argument may have changed, which a routine's name does not show.
@@ -184,6 +193,18 @@ record SavedCall(
                 .keySet()
                 .forEach(name -> requireSame(name, context.layouts.containsKey(name)));
         return call;
+    }
+
+    /** A parameter may get a new name, but not another's place. */
+    private static void requireSamePlaces(LocalCall call, List<String> then, List<String> now) {
+        for (String name : then) {
+            if (now.contains(name) && now.indexOf(name) != then.indexOf(name)) {
+                throw new KnotworkException(
+                        "The parameter " + name + " of " + call.function().label()
+                                + " has moved since this call was saved, so the arguments would be misread. Use the jar that"
+                                + " failed, or run the program again.");
+            }
+        }
     }
 
     private static void requireSame(String className, boolean same) {

@@ -7,6 +7,7 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.firstanswer.FirstAnswerCallers;
 import dev.knotwork.code.hooks.Dispatcher;
 import dev.knotwork.code.hooks.Routine;
+import dev.knotwork.code.hooks.Step;
 import dev.knotwork.code.hooks.Watch;
 import dev.knotwork.code.identity.Identities;
 import dev.knotwork.code.inputs.Machine;
@@ -169,6 +170,16 @@ public final class Program {
         }
         Routine routine = new LoadedRoutine(this, declared, knot, isStatic, age, watch);
         return routines.computeIfAbsent(routine.name(), _ -> routine);
+    }
+
+    /** Whether a routine's name is that of the step {@link Step#DRAFTING}. */
+    public static boolean isDrafting(String name) {
+        if (!name.contains(Ages.AGE)) {
+            return false;
+        }
+        Matcher earlier =
+                EARLIER.matcher(FingerprintText.hasFingerprint(name) ? FingerprintText.withoutFingerprint(name) : name);
+        return earlier.matches() && Ages.stepAt(Integer.parseInt(earlier.group(2))) == Step.DRAFTING;
     }
 
     /** The name of the jar's Main-Class. */
