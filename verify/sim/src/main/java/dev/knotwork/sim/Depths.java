@@ -4,6 +4,7 @@ import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 
 import dev.knotwork.sim.cluster.Shape;
+import dev.knotwork.sim.cluster.World;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Script;
@@ -41,6 +42,17 @@ final class Depths {
                 ? Script.of()
                 : Script.of(new Work(work), new Loop(List.of(id + side + 1, id + 1, id + side + 2)));
         Balance.play(trial, shape, grid, List.of(0L), work * side * side);
+    }
+
+    /** An edit distance on two workers in whose memory a fifth of its cells could wait. */
+    static void cramped(Trial trial) {
+        int side = 300;
+        Program grid = id -> id / (side + 1) == side || id % (side + 1) == side
+                ? Script.of()
+                : Script.of(new Loop(List.of(id + side + 1, id + 1, id + side + 2)), new Work(20 * MICROS));
+        World world = trial.start(new Shape(trial.workers(2), 4, 0, 300 * MICROS, 300L * side * side, 100_000), grid);
+        world.submit(List.of(0L));
+        trial.noteSeconds("seconds", world.finish(600_000 * MILLIS));
     }
 
     /** Each top-level call is a chain, which works on its way back. */

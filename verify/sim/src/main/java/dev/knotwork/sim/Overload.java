@@ -13,6 +13,7 @@ import dev.knotwork.sim.net.Costs;
 import dev.knotwork.sim.net.SimLoop;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /**
@@ -73,6 +74,11 @@ final class Overload {
                                 .max()
                                 .orElseThrow()
                         / MILLIS);
+
+        IntSummaryStatistics answers = users.stream().mapToInt(Client::answered).summaryStatistics();
+        trial.note(
+                "the least served run's answers, in percent of the most served's",
+                100 * answers.getMin() / answers.getMax());
 
         users.forEach(Client::cancel);
         long[] saved = {-1};

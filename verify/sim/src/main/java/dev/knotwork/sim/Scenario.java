@@ -63,6 +63,7 @@ enum Scenario {
     PLAIN_GRID,
     TRIANGLE,
     SQUARE,
+    CRAMPED,
     CHAINS,
     ONE_MAP,
     GATE,
@@ -139,6 +140,7 @@ enum Scenario {
             case PLAIN_GRID -> Balance.plainGrid(trial);
             case TRIANGLE -> Depths.triangle(trial);
             case SQUARE -> Depths.square(trial);
+            case CRAMPED -> Depths.cramped(trial);
             case CHAINS -> Depths.chains(trial);
             case SPINE -> Balance.spine(trial);
             case ONE_MAP -> Balance.oneMap(trial);

@@ -190,6 +190,11 @@ final class Budget {
         return free <= 0 ? 0 : 1 + free / (2L * bodyBytes * Math.max(1, depth - SHALLOW));
     }
 
+    /** How many chains of a length half of the memory would hold. */
+    long chainsThatFit(int depth) {
+        return Math.max(1, total.limit / bodyBytes / depth / 2);
+    }
+
     /** How many chains may grow however much memory there is, through plain calls or through a {@code map}. */
     long mostChains(long stepNanos) {
         if (isOnlyForDue()) {

@@ -608,6 +608,7 @@ final class Calls {
         call.remove(request);
         request.frame.remove(request);
         request.frame.activeAt = outbox.now;
+        request.frame.run.lattice.answered(request.frame, outcome);
         if (outcome.isOthersFailure(request) || (outcome.isOutOfTurn() && !request.isAhead())) {
             open(request);
             return;

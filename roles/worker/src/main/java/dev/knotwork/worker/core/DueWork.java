@@ -212,7 +212,11 @@ final class DueWork {
 
     /** Whether work that is due could be left unopened for long. */
     private boolean isHeldUp(WorkerRun owner) {
-        return engine.isStuck() || owner.waitsForMemory() || !owner.budget.hasRoom() || owner.budget.seemsEndless();
+        return engine.isStuck()
+                || owner.waitsForMemory()
+                || !owner.budget.hasRoom()
+                || owner.budget.seemsEndless()
+                || owner.lattice.isCramped();
     }
 
     private @Nullable Attempt frameOf(Ticket ticket) {

@@ -28,11 +28,22 @@ final class Lattice {
     /** It has been unfolded once no duplicate has come for this long. */
     private static final long UNFOLDING_NANOS = 500_000_000;
 
+    private static final long TOO_LARGE_NANOS = 3_000_000_000L;
+    private static final int NO_FRONT = Integer.MAX_VALUE;
+
     private final WorkerRun run;
     private long duplicates;
     private int evidence;
     private long unfoldsUntil;
     private int surplus;
+
+    /** It counts as larger than the memory until then. Each deep call that begins or is answered renews that. */
+    private long tooLargeUntil = Long.MIN_VALUE;
+
+    /** The least depth at which a cell has had a callee's value since it was found too large, and the greatest of any. */
+    private int front = NO_FRONT;
+
+    private int deepest;
 
     Lattice(WorkerRun run) {
         this.run = run;
@@ -71,6 +82,26 @@ final class Lattice {
         return run.outbox.now < unfoldsUntil && run.budget.isHalfFree();
     }
 
+    void answered(Attempt frame, Outcome outcome) {
+        if (run.outbox.now < tooLargeUntil && frame.depth > Budget.SHALLOW) {
+            front = Math.min(front, frame.depth);
+            tooLargeUntil = outcome.isFailure() ? Long.MIN_VALUE : run.outbox.now + TOO_LARGE_NANOS;
+        }
+    }
+
+    /** Whether its cells have begun to end, after more had begun than the budget lets unfold at once. */
+    boolean isCramped() {
+        return run.outbox.now < tooLargeUntil && front != NO_FRONT;
+    }
+
+    /**
+     * Whether calls at a depth are too far above the cells that are ending. Begun now, they would keep their memory for most of
+     * the run, and leave those cells room for only one chain. See journal/bugs/19.6-large-lattice-crawls.md.
+     */
+    boolean holdsBack(int depth) {
+        return isCramped() && depth > Budget.SHALLOW && depth < front - run.budget.chainsThatFit(deepest);
+    }
+
     boolean includes(Attempt parent) {
         return parent.depth > Budget.SHALLOW
                 && parent.task() == null
@@ -87,8 +118,23 @@ final class Lattice {
 
     void began(Attempt frame, Call call) {
         evidence = Math.max(0, evidence - 1);
+        if (frame.depth > Budget.SHALLOW) {
+            beganDeep(frame.depth);
+        }
         if (includes(frame)) {
             surplus = Math.clamp(surplus + (isSampled(call.key()) ? 1 - STRIDE : 1), -SLACK, 2 * SLACK);
+        }
+    }
+
+    private void beganDeep(int depth) {
+        long now = run.outbox.now;
+        if (now >= tooLargeUntil) {
+            front = NO_FRONT;
+            deepest = 0;
+        }
+        deepest = Math.max(deepest, depth);
+        if (now < tooLargeUntil || (now < unfoldsUntil && run.budget.seemsEndless())) {
+            tooLargeUntil = now + TOO_LARGE_NANOS;
         }
     }
 

@@ -118,6 +118,7 @@ final class Starter {
         while (!run.tasks.isEmpty() && hasRoomForTask() && !outbox.isBackedUp()) {
             start(run.tasks.remove(), false);
         }
+
         budget.recount(run, expected);
     }
 
@@ -255,12 +256,14 @@ final class Starter {
 
     private long allowed(int depth) {
         long chains = budget.mostChains(run.stepNanos()) - growing + run.load.blocked();
-        return depth < floor ? 0 : Math.min(width(depth), chains);
+        return depth < floor || run.lattice.holdsBack(depth) ? 0 : Math.min(width(depth), chains);
     }
 
     /** How many chains may grow at a depth. It is never none for long, or the memory that they hold would not be freed. */
     private long chains(int depth) {
-        return Math.min(Math.max(1, width(depth)), budget.mostChains(run.stepNanos()));
+        // One of a lattice's far cells may go on while nothing ends, since the cells at its front may need that.
+        long most = !run.lattice.holdsBack(depth) ? Math.max(1, width(depth)) : run.committing > 0 ? 0 : 1;
+        return Math.min(most, budget.mostChains(run.stepNanos()));
     }
 
     /** The cells of a lattice have most of their callees in common, so each is not the top of a chain of its own. */

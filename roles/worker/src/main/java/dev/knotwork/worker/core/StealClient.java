@@ -142,7 +142,10 @@ final class StealClient {
             return 0;
         }
         boolean stuckHere = engine.isStuck() && run.load.running() > 0;
-        boolean abstains = outbox.now < run.abstainUntil || run.waitsForMemory() || run.budget.isOnlyForDue();
+        boolean abstains = outbox.now < run.abstainUntil
+                || run.waitsForMemory()
+                || run.budget.isOnlyForDue()
+                || run.lattice.isCramped();
         if (run.dealing ? run.isFull() : abstains) {
             return 0;
         }

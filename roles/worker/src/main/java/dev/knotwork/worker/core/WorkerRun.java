@@ -252,7 +252,8 @@ final class WorkerRun {
         if (budget.seemsEndless()) {
             return;
         }
-        long queued = agenda.queued() + agenda.untouched + tasks.size();
+        // What a cramped lattice has queued is mostly held back.
+        long queued = lattice.isCramped() ? 0 : agenda.queued() + agenda.untouched + tasks.size();
         long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
         looksAhead = lack > 0;

@@ -13,7 +13,8 @@
  *
  * <p>The {@code Starter} opens requests in the agenda's order, which is lost work and then the deepest, until one of two
  * limits is reached. The {@code Window} is about 80 ms of work for each slot, or more if that is needed to hide the round
- * trips. The {@code Budget} is memory. A grant that finds none is given back, and its requests return to the agenda.
+ * trips. The {@code WorkerBudget} shares that window, the shards' pace and memory among the runs.
+ * A grant that finds no memory is given back, and its requests return to the agenda.
  * {@code DueWork} is the reserve, which starts what is waited for beyond both limits, so that neither can deadlock.
  * Thieves take from the other end of the agenda, whose last few requests stay on offer while the slots have other work.
  * Threads that have waited long look ahead to keep that stock up.

@@ -95,6 +95,12 @@ public final class Client implements Network.Tap {
         }
     }
 
+    /** How many of its calls have answers, in any order. */
+    public int answered() {
+        return outcomes.size()
+                + (int) calls.stream().filter(TopLevelCall::isDone).count();
+    }
+
     /** Makes one more call. */
     public void add(long id) {
         boolean looking = !calls.isEmpty();
