@@ -219,6 +219,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [silent-peers](silent-peers.md) | The steps against a silent peer grow with its silence. | Yes |
 | [lost-calls](lost-calls.md) | Lost calls go first in every queue. | Yes |
 | [one-order](one-order.md) | All unstarted work is in one order, and every start passes one budget. Lost calls get extra slots. | Yes |
+| [one-budget](one-budget.md) | A worker's runs share one window and one limit on calls, which follows the rate of saving. | Yes |
 | [sick-nodes](sick-nodes.md) | Each process measures its own stops and starvation, and the control leader sets aside those far below their peers. | Yes |
 | [call-limit](call-limit.md) | A run's limit on its calls travels in its environment, and their time is sampled. | Yes |
 | [stock-for-thieves](stock-for-thieves.md) | The shallowest calls stay on offer, also in programs of plain calls. | Yes |
