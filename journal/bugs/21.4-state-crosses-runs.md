@@ -12,6 +12,8 @@
 | A later run, or a client's function, had other countries and attributes than plain Java. | Strata's tables were trusted by name. | `ShownCaches`, `StrataTables` | `ClientLibraryConstantsIT` |
 | A corrected model that a pricer opened by `dlopen` gave its old price. | Only what `ldd` names was followed. | `OpenedLibraries` | `NativeLibrariesTest` |
 
+**Two sound forms are refused too.** One is a run in which every call binds the same scoped value. The other is a first answer with a shared cache whose entries no later run would happen to ask for, which nobody knows when it is saved. Saving a wrapped collection empty, in first answers only, would run that one rightly, and has not been tried.
+
 **A test that changed.** `LibrariesOfVersionsTest` had a function close a library's static pool and initialize a class under a scoped value, to show that the next version saw neither. Both are now refused, which `LeftByOtherRunsTest` checks, so they have left that test.
 
 **Cost.** A function that opens `Ref`s and returns a filled array or wrapped cache runs once in each run, if any `Ref` on its worker holds a cache. Marking a value makes one more look-up for each of the program's objects. Neither was timed, and nor were the stress model and examples/swaps.

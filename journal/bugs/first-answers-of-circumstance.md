@@ -14,6 +14,8 @@ To refuse a process for every variable that only the caller has would refuse the
 
 A process that the kernel kills for memory has the status of one that the body killed, and is not noticed.
 
+A tester found that `git` exits with 129 by itself on a usage error, so a body that handles that status is run three times and then fails. Asking whether the worker is stopping, as for TERM, should mend that, and is not done.
+
 **Cost.** A body whose process ended by TERM waits 250 ms, in case the worker has had that signal too. Scripts of up to 1 MB are read before they start.
 
 **Test.** `DoorProcessesTest`.
