@@ -65,4 +65,4 @@ The answer to a report has the machines' addresses, which is how the command fol
 
 ## What was run on the last change
 
-`breaker`'s case `mending-prunes-kept-backups` failed at 73a7be9d and passes now. We ran no other tester's case, and timed nothing. The last run of `BackupTest` was cut off by our own limit of 130 s, after one test had passed and none had failed.
+A tester's case `mending-prunes-kept-backups` failed at 73a7be9d and passes now. We ran no other tester's case, and timed nothing. The last run of `BackupTest` was cut off by our own limit of 130 s, after one test had passed and none had failed.
