@@ -21,4 +21,4 @@
 
 **Test.** `DependantsTest.neitherACallNorAMainMixesAFreedFirstAnswerWithItsSuccessor`.
 
-**Open.** One `map` of a client still mixes across the cut, with only that notice (`journal/finds/fixes/map-mixes-across-forget`). It should fail as it does across a `drop`. `breaker` found this too late for us to test a fix.
+**Open.** One `map` of a client still mixes across the cut, with only that notice (`journal/finds/fixes/map-mixes-across-forget`). It should fail as it does across a `drop`. A tester found this too late for us to test a fix.

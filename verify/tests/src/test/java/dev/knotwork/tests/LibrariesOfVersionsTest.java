@@ -18,16 +18,13 @@ class LibrariesOfVersionsTest extends OnSharedCluster {
             public class Lib {
                 public static final ExecutorService POOL = Executors.newVirtualThreadPerTaskExecutor();
 
+                // A cycle through objects that the initializers made themselves would be refused.
+                static final IntSupplier OF_A = new IntSupplier() { public int getAsInt() { return A.X; } };
+                static final IntSupplier OF_B = new IntSupplier() { public int getAsInt() { return B.Y; } };
 
-                public static class A {
-                    static final IntSupplier OTHER = new IntSupplier() { public int getAsInt() { return B.Y; } };
-                    public static final int X = OTHER.getAsInt() + 1;
-                }
+                public static class A { public static final int X = OF_B.getAsInt() + 1; }
 
-                public static class B {
-                    static final IntSupplier OTHER = new IntSupplier() { public int getAsInt() { return A.X; } };
-                    public static final int Y = OTHER.getAsInt() + 10;
-                }
+                public static class B { public static final int Y = OF_A.getAsInt() + 10; }
 
                 interface Node { int size(); }
 
