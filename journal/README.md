@@ -301,6 +301,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [promises-of-0.3.0](promises-of-0.3.0.md) | The independent check of 0.3.0 under faults: no wrong answer or loss, and one hang in `close` |
 | [stuck-nodes](stuck-nodes.md) | A stuck node starts again |
 | [tests-changed-since-02897ca5](tests-changed-since-02897ca5.md) | The tests that changed since 02897ca5 |
+| [what-was-checked-after-6d27e7b0](what-was-checked-after-6d27e7b0.md) | Which cases, controls and runs the fixes since that release have had, and which are owed |
 
 ## Figures
 

@@ -66,3 +66,12 @@ The patches `census-misses-queue` and `census-overtakes-block` remove the same s
 New files, and hunks that only add lines, but for those of `Dealings`, `Oracle`, `Raft` and `Checker`. A search of the added lines found no new `@Disabled` or assumption in an existing test.
 Helpers that are not named `*Test.java` or `*IT.java` and lie outside the folders above, such as `TestWorker`, and the Python tests.
 The product's code, but for a few methods that a verdict rests on. Nobody checked for this page that the plants still apply and are caught.
+
+## After the second whole run
+
+Another model read these two, and ran nothing.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `LibrariesOfVersionsTest` | It failed, since its library's cycle ran through overrides, which is now refused as a wrong answer. The cycle now runs through objects that a third class has made. | As strict. It rests on what is left of 12.10, so a full fix of that must give it another sign of a fresh library. |
+| `ContainedFailuresTest` | It has 100 forgotten records, whose waits would outlast its limit if they added up. A second test stops at the first failed read. | As strict on waiting as before the fix. It checks a count where the product used to print each key. |

@@ -1,0 +1,28 @@
+# What has been checked of the fixes since 6d27e7b0
+
+Seven models fixed bugs side by side, each on three or four cores. So many fixes have had the suite and their own tests, but not all that a fix should have. This lists what is owed.
+
+| Cases | Run on their fix | Their controls |
+| --- | --- | --- |
+| 18.1 | Both right, on its first version | Both right |
+| 19.2 to 19.6 | All right. 19.1 has [a trial on separate machines](many-runs-on-many-machines.md). | Right for the servers' cases. Not run for the workers' four. |
+| Part 20 | **None** | None |
+| 21.1 to 21.3, 21.5 | All 17 right, before their last commit | None |
+| 21.4, 21.6, 21.7 | All 19 give plain Java's answer or an error. | Three right. **Those of `first-answer-keeps-cache` and `scoped-value-crosses-runs` are now refused.** The rest were not run. |
+| Parts 22 and 23 | Twelve right. [Most hangs are open](hangs-that-are-left.md). | Eight right |
+| 24.1, 24.2 | Thirteen right. `profile-blames-caller` and most of the page are open. | None |
+| Parts 1 to 17 | Only the two `spreads-damage` cases, which are right | Right |
+
+- Most new tests were not seen to fail without their fixes, and few ran five times. Each bug's file says so where it is known.
+- The real models were not timed. Six of them, and the README's program, ran for a tester.
+- [One tester](finds/fixes/README.md) tried the fixes, and found six bugs. It did not try the servers' queues, the hangs, the explanations or the certificates.
+- `bin/faults` did not run whole, nor with `--drives`. `RunningAheadTest` and `ItemTurnsTest` ran four times each, and not 20.
+
+## The whole suite
+
+| Commit | Outcome |
+| --- | --- |
+| 45d70568 | 11 tests of five classes failed. Their authors had run none of those classes. Two were a sound program that was refused, and a record that changed at a frozen level. |
+| The second run | `LibrariesOfVersionsTest` failed, as [its entry](tests-changed-since-6d27e7b0.md#after-the-second-whole-run) says. |
+
+A lesson: `ArchitectureTest`, `FrozenLevelsTest`, `ExpectedFailureTest` and `ManualTest` take seconds, and any change can break them. Run them before each merge.
