@@ -194,8 +194,8 @@ final class SlotEngine implements Engine, RunLane.Owner {
     }
 
     @Override
-    public boolean isFilledBy(long usedBytes) {
-        return heap.isFilledBy(usedBytes);
+    public boolean isFilledBy(long usedBytes, int depth) {
+        return heap.isFilledBy(usedBytes, depth);
     }
 
     @Override

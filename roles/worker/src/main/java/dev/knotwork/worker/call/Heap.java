@@ -29,6 +29,8 @@ public final class Heap {
     /** One chain of calls may outgrow the budget, and a level that waits in a {@code map} takes up to 8 KB. */
     static final int MAX_DEPTH = (int) Math.min(50_000, MAX_BYTES / 12_000_000 * 1000);
 
+    private static final int NEAR_MAX_DEPTH = MAX_DEPTH / 10 * 9;
+
     private static final long CALLS_BYTES = MAX_BYTES / 3;
 
     /** The part of that which forks may take before their threads wait. */
@@ -81,9 +83,12 @@ public final class Heap {
         return (double) old.getUsed() / old.getMax();
     }
 
-    /** Whether the last full collection left the old generation full, and so many bytes are most of the heap. */
-    public boolean isFilledBy(long bytes) {
-        if (bytes < MAX_BYTES / 2) {
+    /**
+     * Whether the last full collection left the old generation full, and so many bytes are most of the heap. A chain that
+     * has come near the depth limit may go on, since the young generation holds the rest of it.
+     */
+    public boolean isFilledBy(long bytes, int depth) {
+        if (bytes < MAX_BYTES / 2 || depth >= NEAR_MAX_DEPTH) {
             return false;
         }
         MemoryUsage survivors = tenured.getFirst().getCollectionUsage();

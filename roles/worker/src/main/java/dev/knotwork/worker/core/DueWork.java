@@ -282,7 +282,7 @@ final class DueWork {
     private void open(Request request) {
         WorkerRun owner = request.frame.run;
         request.forced = true;
-        if (owner.budget.isOnlyForDue() && engine.isFilledBy(owner.budget.used)) {
+        if (owner.budget.isOnlyForDue() && engine.isFilledBy(owner.budget.used, request.frame.depth)) {
             String message = "Calls are nested too deep at " + request.callee.label()
                     + ": a worker's heap is full after " + request.frame.depth
                     + " levels. Does the recursion ever end? If so, give the workers larger heaps.";

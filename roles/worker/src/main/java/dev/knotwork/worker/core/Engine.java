@@ -33,7 +33,7 @@ public interface Engine {
     long budget(long usedBytes);
 
     /** Whether the heap is full, and calls that are thought to use so much are the main cause. */
-    default boolean isFilledBy(long usedBytes) {
+    default boolean isFilledBy(long usedBytes, int depth) {
         return false;
     }
 

@@ -251,7 +251,7 @@ final class TestWorker implements Engine, Lane, Callee {
     }
 
     @Override
-    public boolean isFilledBy(long usedBytes) {
+    public boolean isFilledBy(long usedBytes, int depth) {
         return isHeapFull;
     }
 
