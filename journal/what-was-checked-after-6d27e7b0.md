@@ -23,6 +23,7 @@ Seven models fixed bugs side by side, each on three or four cores. So many fixes
 | Commit | Outcome |
 | --- | --- |
 | 45d70568 | 11 tests of five classes failed. Their authors had run none of those classes. Two were a sound program that was refused, and a record that changed at a frozen level. |
-| The second run | `LibrariesOfVersionsTest` failed, as [its entry](tests-changed-since-6d27e7b0.md#after-the-second-whole-run) says. |
+| e1b8dca5 | 2 of 3,664 failed: [`LibrariesOfVersionsTest`](tests-changed-since-6d27e7b0.md#after-the-second-whole-run) and [`DeepChainsTest`](bugs/heap-full-just-short-of-the-depth-limit.md). |
+| With those two mended | No whole run. The linter and the classes near the changes were run. |
 
 A lesson: `ArchitectureTest`, `FrozenLevelsTest`, `ExpectedFailureTest` and `ManualTest` take seconds, and any change can break them. Run them before each merge.
