@@ -9,3 +9,5 @@
 **Fix.** It also names those that have returned and are not yet saved. Naming every call that it holds would have let a hung worker's queue hold failures back for good.
 
 **Test.** `RetriesTest.itAlsoNamesACallUntilItsResultIsSaved`.
+
+**Still open.** With that fix, the case `reasoned/second-copy-fails-first` showed the bug in its one run, and its control was right. [An earlier attempt](../work-that-was-set-aside.md) also named the parents, and each call in one more report. That is the next thing to try.
