@@ -193,11 +193,11 @@ final class Night implements Program {
                 });
     }
 
-    private static double percent(double share) {
+    static double percent(double share) {
         return Math.round(1000 * share) / 10.0;
     }
 
-    private long workOf(long id) {
+    long workOf(long id) {
         return script(id).steps().getLast() instanceof Work work ? work.nanos() : 0;
     }
 }

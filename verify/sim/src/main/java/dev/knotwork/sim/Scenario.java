@@ -74,6 +74,7 @@ enum Scenario {
     NIGHT,
     ROUGH_NIGHT,
     FULL_NIGHT,
+    SHORT_NIGHT,
     LEADERLESS,
     FULL_HUB,
     FULL_SHARD,
@@ -152,6 +153,7 @@ enum Scenario {
             case NIGHT -> Night.play(trial, false);
             case ROUGH_NIGHT -> Night.play(trial, true);
             case FULL_NIGHT -> FullNight.play(trial);
+            case SHORT_NIGHT -> ShortNight.play(trial);
             case LEADERLESS -> Night.leaderless(trial);
             case FULL_HUB -> Analysts.play(trial, Analysts.Bottleneck.HUB);
             case FULL_SHARD -> Analysts.play(trial, Analysts.Bottleneck.SHARD);

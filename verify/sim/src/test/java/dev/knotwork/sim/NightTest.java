@@ -17,6 +17,13 @@ class NightTest {
     }
 
     @Test
+    void theEndOfDealingDoesNotFillTheHubs() {
+        var figures = new Trial(Scenario.SHORT_NIGHT, 1, 0, null).run().figures;
+        assertThat(figures.get("percent of the capacity used").doubleValue()).isGreaterThan(67);
+        assertThat(figures.get("percent of the calls scattered").doubleValue()).isLessThan(2);
+    }
+
+    @Test
     void workersGoOnWhileTheControlLeaderIsReplaced() {
         assertThat(LongStream.rangeClosed(1, 4)
                         .mapToObj(seed -> new Trial(Scenario.LEADERLESS, seed, 0, null).run().figures)

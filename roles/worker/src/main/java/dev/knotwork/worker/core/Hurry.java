@@ -32,6 +32,11 @@ final class Hurry {
      */
     private static final long LEAST_LARGE_NANOS = 2_000_000;
 
+    /** That grows with the round trip, which thin frames lengthen, so a full server gets fewer. */
+    private static final int PARTS_OF_TRIP = 8;
+
+    private static final long MOST_LARGE_NANOS = 20_000_000;
+
     private final Outbox outbox;
     private final int slots;
     private final Allowance lasting;
@@ -61,7 +66,7 @@ final class Hurry {
         if (underWay > LARGE_CALLS * slots && !lasting.hasRoom(outbox.now)) {
             largeUntil = outbox.now + LATELY_NANOS;
         }
-        return isKeptPatient() ? LEAST_LARGE_NANOS : 0;
+        return isKeptPatient() ? Math.clamp(outbox.roundTrip / PARTS_OF_TRIP, LEAST_LARGE_NANOS, MOST_LARGE_NANOS) : 0;
     }
 
     boolean isKeptPatient() {

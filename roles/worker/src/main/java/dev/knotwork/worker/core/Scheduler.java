@@ -230,6 +230,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         }
         frame.run.window.taskEnded();
         frame.run.taskFrames.remove(frame);
+        frame.run.deal.count(task, -1, outbox.now);
         frame.run.budget.use(-frame.bytes);
         calls.close(frame);
     }
@@ -342,7 +343,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
                 trader = new StealClient(
                         new WorkerRun(each.run(), engine, calls, loans, outbox, budget), engine, outbox);
             }
-            trader.run.dealing = each.backlog();
+            trader.run.deal.hasBacklog = each.backlog();
+            trader.run.reviewDeal();
             trader.run.hasEnded = each.ended();
             trader.run.lane.drawOn(each.share());
             trader.run.budget.user = users.computeIfAbsent(each.share().user(), _ -> new WorkerBudget.User());
@@ -417,6 +419,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     /** Gives one run its turn. Returns how long it can do without another. */
     private long advance(StealClient trader) {
         WorkerRun run = trader.run;
+        run.reviewDeal();
         boolean empty = run.isEmpty();
         if (!empty) {
             run.lost.search();

@@ -110,10 +110,10 @@ final class StealClient {
         idleNewsNanos = run.isEmpty() ? idleNewsNanos : IDLE_NEWS_NANOS;
         if (want > 2 * toldWant
                 || (want == 0 && toldWant > 0)
-                || (!run.dealing && magnitude(spare(!barren)) != magnitude(toldSpare))
+                || (!run.deal.hasBacklog && magnitude(spare(!barren)) != magnitude(toldSpare))
                 || (idleChanged && outbox.now >= toldAt + idleNewsNanos)) {
             idleNewsNanos = Math.min(2 * idleNewsNanos, RAREST_IDLE_NEWS_NANOS);
-            boolean firstOffer = !run.dealing && toldSpare == 0 && spare(!barren) > 0;
+            boolean firstOffer = !run.deal.hasBacklog && toldSpare == 0 && spare(!barren) > 0;
             tell(run.window.patience / (firstOffer ? OFFER_HASTE : 1));
             return false;
         }
@@ -146,23 +146,23 @@ final class StealClient {
                 || run.waitsForMemory()
                 || run.budget.isOnlyForDue()
                 || run.lattice.isCramped();
-        if (run.dealing ? run.isFull() : abstains) {
+        if (run.deal.hasBacklog ? run.isFull() : abstains) {
             return 0;
         }
-        boolean isShort = run.dealing
+        boolean isShort = run.deal.hasBacklog
                 ? run.agenda.queued() + run.agenda.untouched < run.window.size
                 : inHand() <= Math.max(run.window.keep / 2, supply() - 1) && (keep() > 1 || run.load.running() == 0);
-        boolean hasTooMany = run.isSurging() && !(run.dealing && run.chains.areShared());
+        boolean hasTooMany = run.isSurging() && !(run.deal.hasBacklog && run.chains.areShared());
         if (withdrawn || !run.budget.hasRoom() || stuckHere || hasTooMany || !(isShort || isIdle())) {
             return 0;
         }
         // Start small and double, so that the first worker to ask does not take a whole small run.
         long most = Math.min(MOST_WANTED, engine.slots() + receivedEver);
         long lack = Math.min(most, run.window.sizeInTasks())
-                + (run.dealing ? run.blocked.extraTasks() : 0)
+                + (run.deal.hasBacklog ? run.blocked.extraTasks() : 0)
                 - run.tasks.size();
         // On one machine, whatever holds up the control leader holds up the workers too.
-        boolean laysIn = run.dealing && !outbox.local;
+        boolean laysIn = run.deal.hasBacklog && !outbox.local;
         long want = laysIn ? provisions.want(lack, run.window.endedTasks(), outbox.now) : lack;
         return Math.clamp(Math.min(want, run.doors.room(outbox.now) - run.tasks.size()), 0, MOST_WANTED);
     }

@@ -19,6 +19,7 @@ final class TaskQueue {
 
     private final ArrayDeque<Task> fresh = new ArrayDeque<>();
     private int size;
+    private int topLevel;
 
     /** How much a client's lambda would hold while it waits, from when one is given back for that until none is left. */
     long bytesEach;
@@ -32,6 +33,7 @@ final class TaskQueue {
     void addAll(List<Task> tasks) {
         for (Task task : tasks) {
             (task.lost() ? lost.computeIfAbsent(task.rank(), _ -> new ArrayDeque<>()) : fresh).add(task);
+            topLevel += task.ticket() == null ? 0 : 1;
         }
         size += tasks.size();
     }
@@ -56,6 +58,11 @@ final class TaskQueue {
 
     int size() {
         return size;
+    }
+
+    /** How many are a client's calls. */
+    int topLevel() {
+        return topLevel;
     }
 
     /** The one to start next. */
@@ -92,6 +99,7 @@ final class TaskQueue {
     }
 
     private Task removed(Task task) {
+        topLevel -= task.ticket() == null ? 0 : 1;
         bytesEach = --size == 0 ? 0 : bytesEach;
         if (task.lost()) {
             lost.computeIfPresent(task.rank(), (_, tasks) -> tasks.isEmpty() ? null : tasks);
@@ -103,6 +111,7 @@ final class TaskQueue {
         lost.clear();
         fresh.clear();
         size = 0;
+        topLevel = 0;
         bytesEach = 0;
     }
 }

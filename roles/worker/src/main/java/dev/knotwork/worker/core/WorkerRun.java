@@ -37,6 +37,7 @@ final class WorkerRun {
     final IdleTimeWork idleTimeWork = new IdleTimeWork();
     final FanOut fanOut = new FanOut();
     final Lattice lattice = new Lattice(this);
+    final FairDeal deal;
     final Chains chains;
     final Pauses pauses = new Pauses();
     final DueWork due;
@@ -77,7 +78,7 @@ final class WorkerRun {
     /** How many steps had ended before this turn took their news. */
     private long heardSteps;
 
-    /** The control leader has top-level calls to deal, so asking for more takes nothing from another worker. */
+    /** See {@link FairDeal}. */
     boolean dealing;
 
     /**
@@ -109,6 +110,7 @@ final class WorkerRun {
         agenda = new Agenda(id, engine.slots());
         window = new Window(engine.slots());
         surge = new ParkedParentDetector(engine.slots());
+        deal = new FairDeal(engine.slots());
         chains = new Chains(this, engine.slots());
         starter = new Starter(this, engine, calls, loans, outbox);
         due = new DueWork(this, engine, calls, loans, outbox);
@@ -210,6 +212,11 @@ final class WorkerRun {
         return (int) (load.steps() - heardSteps);
     }
 
+    /** Comes in each turn, and when the control leader's word changes. Deep recursions wait for each hop, and have rules of their own. */
+    void reviewDeal() {
+        dealing = deal.lasts(dealing && !chains.areUnderWay() && !lattice.isUnfolding(), tasks, outbox.now);
+    }
+
     /** Comes before the turn takes the slots' news. */
     void beginTurn() {
         measure();
@@ -242,7 +249,7 @@ final class WorkerRun {
 
     /** How many of its shallowest calls it keeps on offer to thieves, for as long as it has other work. */
     int stock() {
-        return dealing || lattice.isUnfolding()
+        return deal.hasBacklog || lattice.isUnfolding()
                 ? 0
                 : Math.max(STOCK * engine.slots(), outbox.now < demandUntil ? demand : 0);
     }
@@ -254,7 +261,7 @@ final class WorkerRun {
         }
         // What a cramped lattice has queued is mostly held back.
         long queued = lattice.isCramped() ? 0 : agenda.queued() + agenda.untouched + tasks.size();
-        long lack = (dealing && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
+        long lack = (deal.hasBacklog && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
         looksAhead = lack > 0;
         wakeToLook((int) (lattice.isUnfolding() ? lack : Math.min(lack, 2L * engine.slots())), outbox.now);
@@ -293,6 +300,7 @@ final class WorkerRun {
         frame.timesSetAside = calls.retries.copies.timesSetAside;
         lost.place(frame, task);
         taskFrames.add(frame);
+        deal.count(task, 1, outbox.now);
         return frame;
     }
 

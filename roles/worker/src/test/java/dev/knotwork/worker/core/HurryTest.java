@@ -38,6 +38,8 @@ class HurryTest {
         }
         assertThat(hurried).isZero();
         assertThat(hurry.leastPatience(0)).isPositive();
+        outbox.roundTrip = 80 * MILLI;
+        assertThat(hurry.leastPatience(0)).isEqualTo(10 * MILLI);
 
         outbox.now += 200 * MILLI;
         assertThat(hurry.leastPatience(2)).isZero();
