@@ -6,7 +6,7 @@ Seven models fixed bugs side by side, each on three or four cores. So many fixes
 | --- | --- | --- |
 | 18.1 | Both right, on its first version | Both right |
 | 19.2 to 19.6 | All right. 19.1 has [a trial on separate machines](many-runs-on-many-machines.md). | Right for the servers' cases. Not run for the workers' four. |
-| Part 20 | 16 of 17 right, in one run each on the last code. **`second-copy-fails-first` still shows.** | All 17 right |
+| Part 20 | 16 of 17 right, in one run each on the last code. `second-copy-fails-first` took [a second fix](bugs/20.5-second-copy-fails-first.md). | All 17 right |
 | 21.1 to 21.3, 21.5 | All 17 right, before their last commit | None |
 | 21.4, 21.6, 21.7 | All 19 give plain Java's answer or an error. | Three right. **Those of `first-answer-keeps-cache` and `scoped-value-crosses-runs` are now refused.** The rest were not run. |
 | Parts 22 and 23 | Twelve right. [Most hangs are open](hangs-that-are-left.md). | Eight right |

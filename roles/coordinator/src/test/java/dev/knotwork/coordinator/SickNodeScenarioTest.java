@@ -103,6 +103,19 @@ class SickNodeScenarioTest extends Scenario {
         assertThat(workers.get(1).take(Ruling.class)).containsExactly(new Ruling("w1", KEY, true, List.of()));
     }
 
+    @Test
+    void itAlsoWaitsWhileThatWorkerIsConnectedAndItsNextWordIsLate() {
+        start(2);
+        give(0, LIMPING);
+        say(workers.get(0), new StillRunning("w0", List.of(KEY)));
+        say(workers.get(1), new FailedHere(RUN, "w1", KEY, List.of(new Task(KEY, "f", new byte[0], 1, null)), FAILURE));
+        pass(50);
+        assertThat(workers.get(1).take(Ruling.class)).isEmpty();
+
+        pass(11);
+        assertThat(workers.get(1).take(Ruling.class)).containsExactly(new Ruling("w1", KEY, true, List.of()));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aClientGetsTheFirstCopysValueOrTheSecondsFailureIfThatWorkerIsLost(boolean succeeds) {

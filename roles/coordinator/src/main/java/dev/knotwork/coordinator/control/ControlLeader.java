@@ -383,7 +383,7 @@ final class ControlLeader implements Endpoint {
             return next;
         }
         failures.tick(now);
-        runs.firstCopies.tick(now);
+        runs.firstCopies.tick(now, fleet::hasWorker);
         next = Math.min(next, triage.tick(now));
         next = hold.isOn() ? next : Math.min(next, runs.tick(now));
         next = Math.min(next, fleet.tick(now, runs.isWorking(), triage::isSetAside));

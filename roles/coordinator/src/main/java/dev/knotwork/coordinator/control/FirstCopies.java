@@ -16,7 +16,11 @@ import java.util.function.Predicate;
 
 /** Keeps the failure of a call's second copy from its callers, while the first may still succeed on a sick worker. */
 final class FirstCopies {
-    private record Word(Predicate<Key> isRunning, long at) {}
+    /** A limping worker's word can wait this long behind its result, or for the worker to get round to it. */
+    private static final long LATEST_WORD_NANOS = 60_000_000_000L;
+
+    /** @param namesCalls if so, it holds while its worker is connected */
+    private record Word(Predicate<Key> isRunning, long at, boolean namesCalls) {}
 
     private record Copy(long run, String worker, Key key) {}
 
@@ -27,11 +31,13 @@ final class FirstCopies {
     void expect(SetAside ruling, long now) {
         ruling.nodes().stream()
                 .filter(node -> node.role() == Status.Role.WORKER)
-                .forEach(node -> words.putIfAbsent(node.name(), new Word(_ -> true, now)));
+                .forEach(node -> words.putIfAbsent(node.name(), new Word(_ -> true, now, false)));
     }
 
     void heard(StillRunning news, long now) {
-        words.put(news.worker(), new Word(Set.copyOf(news.keys())::contains, now));
+        words.put(
+                news.worker(),
+                new Word(Set.copyOf(news.keys())::contains, now, !news.keys().isEmpty()));
         release(now);
     }
 
@@ -52,10 +58,17 @@ final class FirstCopies {
         }
     }
 
-    void tick(long now) {
-        if (!words.isEmpty() && words.values().removeIf(word -> now - word.at >= FailureTimes.SILENCE_NANOS)) {
+    void tick(long now, Predicate<String> isConnected) {
+        if (!words.isEmpty()
+                && words.entrySet().removeIf(word -> hasLapsed(word.getKey(), word.getValue(), now, isConnected))) {
             release(now);
         }
+    }
+
+    private static boolean hasLapsed(String worker, Word word, long now, Predicate<String> isConnected) {
+        long age = now - word.at;
+        return age >= FailureTimes.SILENCE_NANOS
+                && (!word.namesCalls || age >= LATEST_WORD_NANOS || !isConnected.test(worker));
     }
 
     private void release(long now) {

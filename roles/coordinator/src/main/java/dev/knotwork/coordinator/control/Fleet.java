@@ -285,6 +285,10 @@ final class Fleet {
         return listed((seen, _) -> seen.report());
     }
 
+    boolean hasWorker(String name) {
+        return reports().stream().anyMatch(report -> report.worker().equals(name));
+    }
+
     /** Describes each worker that a hub lists, given the hub's name. */
     private <T> List<T> listed(BiFunction<Seen, String, T> describe) {
         Map<Long, T> listed = new LinkedHashMap<>();

@@ -26,6 +26,7 @@ final class CallCopies {
     private long possibleUntil;
     private long asideUntil;
     private Set<Key> told = Set.of();
+    private boolean hasMoreToSay;
 
     /** How often the hub has given all this worker's calls to others. */
     int timesSetAside;
@@ -53,17 +54,21 @@ final class CallCopies {
 
     /**
      * A worker that is set aside is granted nothing, so only some calls can be waited for: those on its slots, those whose results
-     * are being saved, and their parents.
+     * are being saved, and their parents. Each is named once more after that.
      */
     void report(Stream<Attempt> onSlots) {
         boolean isSetAside = outbox.now < asideUntil;
-        if (isSetAside || !told.isEmpty()) {
+        if (isSetAside || hasMoreToSay) {
             Set<Key> keys = withParents(onSlots.toList(), beingSaved());
             if (!isSetAside) {
                 keys.retainAll(told);
             }
+            // A result reaches the other copy by another way than the ruling, so it is given a head start.
+            Set<Key> named = new LinkedHashSet<>(keys);
+            named.addAll(told);
+            hasMoreToSay = !named.isEmpty();
             told = keys;
-            outbox.send(new StillRunning(outbox.workerName(), List.copyOf(keys)), 0);
+            outbox.send(new StillRunning(outbox.workerName(), List.copyOf(named)), 0);
         }
     }
 

@@ -104,8 +104,9 @@ class RetriesTest {
         copies.report(Stream.of(leaf));
         copies.report(Stream.of());
         copies.report(Stream.of());
+        copies.report(Stream.of());
         var both = new StillRunning("worker", List.of(key(3), key(2)));
-        assertThat(worker.takeSent()).containsExactly(both, both, new StillRunning("worker", List.of()));
+        assertThat(worker.takeSent()).containsExactly(both, both, both, new StillRunning("worker", List.of()));
     }
 
     @Test
@@ -121,11 +122,12 @@ class RetriesTest {
         copies.report(Stream.of());
         worker.calls.received(new KeyMessage.Saved(key(2), VALUE));
         copies.report(Stream.of());
+        copies.report(Stream.of());
 
         var named = new StillRunning("worker", List.of(key(2)));
         assertThat(worker.takeSent())
                 .filteredOn(StillRunning.class::isInstance)
-                .containsExactly(named, named, new StillRunning("worker", List.of()));
+                .containsExactly(named, named, named, new StillRunning("worker", List.of()));
     }
 
     @Test
