@@ -21,4 +21,4 @@
 
 **Test.** `DependantsTest.neitherACallNorAMainMixesAFreedFirstAnswerWithItsSuccessor`.
 
-**Open.** One `map` of a client still mixes across the cut, with only that notice (`journal/finds/fixes/map-mixes-across-forget`). It should fail as it does across a `drop`. A tester found this too late for us to test a fix.
+One `map` of a client still mixed across the cut, which has [its own entry](map-mixes-across-forget.md).

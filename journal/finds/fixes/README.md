@@ -6,7 +6,7 @@ Three of the six were caused by a fix. The rest are twins that a fix had missed.
 | Case | Promise | What showed | Seen | Now |
 | --- | --- | --- | --- | --- |
 | `mending-prunes-kept-backups` | `--keep` | **Lost data, new in 39a0f6a6.** Three monthly backups were taken with `--keep 12`. The first backup after a restore deleted them all. | Once, at 73a7be9d | Fixed |
-| `map-mixes-across-forget` | B12 | A `forget --first-answers` came between two items of one `Cluster.map`, whose sum was -39,597 for 0. There is a notice, and the status is 0. | 2 of 2, with the fix for `record/freed-answer-mixes-call` | Open, and in the README |
+| `map-mixes-across-forget` | B12 | A `forget --first-answers` came between two items of one `Cluster.map`, whose sum was -39,597 for 0. There is a notice, and the status is 0. | 2 of 2, with the fix for `record/freed-answer-mixes-call` | [Fixed](../../bugs/map-mixes-across-forget.md) |
 | `narrowed-get-copies-constant` | B12, V5 | A contained lambda of an interface that declares `Double get()` got a copy of a constant: 8,877 for 9,000. | Once, at 913bc705, in a larger program | Fixed |
 | `submit-misses-variables` | B12 | A submitted `main` silently lacked its submitter's `TERMINAL_RATE`. It also reads a variable that only the worker has. | Once for the first, twice for the second | The first is fixed. The second stays, since that is how `main` gets a secret, so the case still fails. |
 | `report-list-refuses-client` | F8 | **New in ec3f67e7.** A sound client was refused, because a class had a memoized constant and an unrelated static list. | Once, at 73a7be9d | Fixed |

@@ -1,5 +1,6 @@
 package dev.knotwork.client;
 
+import dev.knotwork.KnotworkException;
 import dev.knotwork.code.bundle.Salts;
 import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.protocol.WorkMessage.Answer;
@@ -26,7 +27,7 @@ final class FreedAnswers {
     private final Consumer<String> notices;
     private final List<Answer> heldBack = new ArrayList<>();
     private AnswerDates soFar = AnswerDates.NONE;
-    private long freedBefore;
+    private volatile long freedBefore;
     private long noticedCut;
 
     /** The count of retirements when {@link #freedBefore} was asked for. The cut is announced before anything is retired. */
@@ -77,9 +78,16 @@ final class FreedAnswers {
         received(answers);
     }
 
+    /** Fails a map whose answers so far have these dates, if they could disagree. Any thread. */
+    void requireAgreement(AnswerDates ofMap) {
+        if (ofMap.span(freedBefore)) {
+            throw new KnotworkException(
+                    CAUSE + "this map has used, so it could mix old and new ones. Run the map again.");
+        }
+    }
+
     /** The answer, or a failure in its place. */
-    byte[] checked(byte[] answer) {
-        AnswerDates dates = AnswerDates.in(answer);
+    byte[] checked(byte[] answer, AnswerDates dates) {
         if (dates.equals(AnswerDates.NONE)) {
             return answer;
         }

@@ -2,6 +2,7 @@ package dev.knotwork.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.values.Key;
@@ -97,6 +98,9 @@ final class LambdaMap<T extends @Nullable Object> {
     private long singly;
 
     private long stride = FIRST_STRIDE;
+
+    /** Those of the answers that have been taken. */
+    private AnswerDates dates = AnswerDates.NONE;
 
     /**
      * @param ownResults the consumer is ours, and changes nothing of the program's
@@ -264,6 +268,7 @@ final class LambdaMap<T extends @Nullable Object> {
         T item = many.row.items().get(taken);
         int index = taken++;
         byte[] outcome = many.span.take(index);
+        requireAgreement(many.span);
         if (taken == many.span.size()) {
             sent.removeFirst();
             taken = 0;
@@ -307,6 +312,9 @@ final class LambdaMap<T extends @Nullable Object> {
         boolean isUsable = !isOutdated
                 && !isOutOfTurn
                 && (item == first.item || first.itemDigest == null || calls.passOn(first.call, first.form, item));
+        if (isUsable) {
+            requireAgreement(first.call);
+        }
         Object result = isUsable ? resultOf(first, item) : AGAIN;
         if (result == AGAIN) {
             TopLevelCall again = calls.callWhole(isOutdated ? body.strict() : body, sentIn, item);
@@ -325,9 +333,18 @@ final class LambdaMap<T extends @Nullable Object> {
     private @Nullable Object resultOfDue(TopLevelCall call) {
         stream.send(call, false);
         awaitDue(call);
+        requireAgreement(call);
         byte[] outcome = call.awaitOutcome();
         record(call, outcome);
         return call.resultOf(outcome);
+    }
+
+    private void requireAgreement(Submission answered) {
+        AnswerDates more = answered.dates;
+        if (more != AnswerDates.NONE) {
+            dates = dates.and(more);
+            stream.endpoint.freed.requireAgreement(dates);
+        }
     }
 
     private void record(TopLevelCall call, byte[] outcome) {

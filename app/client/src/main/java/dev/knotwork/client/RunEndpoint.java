@@ -2,6 +2,7 @@ package dev.knotwork.client;
 
 import dev.knotwork.BusyException;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.code.inputs.Footnote;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.CensusResponder;
@@ -419,8 +420,12 @@ public final class RunEndpoint implements Endpoint {
         Span latest = null;
         int count = 0;
         for (WorkMessage.Answer answer : answers) {
-            byte[] outcome = Footnote.confirmed(freed.checked(answer.outcome()));
+            AnswerDates dates = AnswerDates.in(answer.outcome());
+            byte[] outcome = Footnote.confirmed(freed.checked(answer.outcome(), dates));
             Submission part = jobs.answered(answer.ticket(), Outcomes.isReturn(outcome));
+            if (part != null && !dates.equals(AnswerDates.NONE)) {
+                part.cameOf(dates);
+            }
             List<Key> restsOn = Footnote.containedIn(answer.outcome());
             if (!restsOn.isEmpty() && part instanceof TopLevelCall call && call.isEarly) {
                 call.restsOn = restsOn;

@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.net.Credentials;
 import dev.knotwork.net.SocketLoop;
 import dev.knotwork.protocol.Address;
@@ -119,6 +120,11 @@ public final class Session implements AutoCloseable {
     /** Says that all its answers go to one {@code main}, so they must agree with each other. */
     public void feedOneProgram() {
         endpoint.freed.feedsOneProgram = true;
+    }
+
+    /** Fails a map whose answers so far have these dates, if a {@code forget} has come between them. */
+    public void requireAgreement(AnswerDates ofMap) {
+        endpoint.freed.requireAgreement(ofMap);
     }
 
     /** Says that the program ends before this session, so that content which it has read need not be kept. */

@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.protocol.Place;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,14 @@ abstract sealed class Submission permits TopLevelCall, Span {
 
     /** The size of the caller's objects that it keeps until it is answered. */
     long keptBytes;
+
+    /** Those of all its answers so far. Only the loop sets it, before it gives the answer. */
+    volatile AnswerDates dates = AnswerDates.NONE;
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    final void cameOf(AnswerDates more) {
+        dates = dates.and(more);
+    }
 
     /** How many calls it stands for. */
     abstract int size();

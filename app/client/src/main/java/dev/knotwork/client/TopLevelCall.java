@@ -1,6 +1,7 @@
 package dev.knotwork.client;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.protocol.Block;
 import dev.knotwork.protocol.Place;
 import dev.knotwork.protocol.RunMessage.Submit;
@@ -130,6 +131,10 @@ public final class TopLevelCall extends Submission {
 
     public List<Key> restsOn() {
         return carrier.restsOn;
+    }
+
+    public AnswerDates dates() {
+        return carrier.dates;
     }
 
     public boolean isDone() {

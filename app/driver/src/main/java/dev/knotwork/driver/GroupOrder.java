@@ -3,6 +3,7 @@ package dev.knotwork.driver;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.client.TopLevelCall;
+import dev.knotwork.code.inputs.AnswerDates;
 import dev.knotwork.values.Parking;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,6 +25,9 @@ final class GroupOrder {
 
     @GuardedBy("this")
     private int waited;
+
+    @GuardedBy("this")
+    private AnswerDates dates = AnswerDates.NONE;
 
     synchronized Place next() {
         Place place = new Place(last, begun++);
@@ -58,6 +62,14 @@ final class GroupOrder {
             boolean isAhead = !earlier.getNow(false);
             call.setAhead(isAhead);
             call.setPlace(new dev.knotwork.protocol.Place(id, index, isAhead ? 0 : index));
+        }
+
+        /** The dates of all the group's answers so far, now that this call has its own. */
+        AnswerDates datesWith(TopLevelCall answered) {
+            synchronized (GroupOrder.this) {
+                dates = dates.and(answered.dates());
+                return dates;
+            }
         }
 
         /** Throws if its turn will never come. */

@@ -136,6 +136,7 @@ public sealed class MainDispatcher implements Dispatcher permits Children, Saved
         TopLevelCall same = recent.find(name);
         try {
             if (same != null) {
+                requireAgreement(position, same);
                 return resultOf(same);
             }
             beforeWaiting();
@@ -147,6 +148,7 @@ public sealed class MainDispatcher implements Dispatcher permits Children, Saved
                 lookahead.get().lookFurtherDuring(sent.call);
             }
             if (!endsOutOfTurn(sent) || !hasTurns()) {
+                requireAgreement(position, sent.call);
                 return receive(sent);
             }
             if (position != null) {
@@ -162,6 +164,12 @@ public sealed class MainDispatcher implements Dispatcher permits Children, Saved
             if (same == null) {
                 recent.keep(name, call);
             }
+        }
+    }
+
+    private void requireAgreement(GroupOrder.@Nullable Place position, TopLevelCall answered) {
+        if (position != null) {
+            session.requireAgreement(position.datesWith(answered));
         }
     }
 

@@ -2,7 +2,9 @@ package dev.knotwork.tests;
 
 import static dev.knotwork.tests.Snippets.program;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.knotwork.cli.local.Jvm;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -118,6 +120,62 @@ class DependantsTest extends OnSharedCluster {
                 assertThat(run.await().err()).contains("could mix old and new");
             }
             assertThat(own.run(program, dir, "call")).isEqualTo("0");
+        }
+    }
+
+    @Test
+    void norDoesOneMapOfAClientOrOfPython() throws Exception {
+        UserProgram program = program("""
+                @Knot(acceptFirstAnswer = true) static long rate() { return new Random().nextLong(); }
+                @Knot static long leg(int sign) { return sign * rate(); }
+                public static void main(String[] args) {
+                    try (Cluster cluster = Cluster.connect()) {
+                        try {
+                            cluster.map(() -> List.of(1, -1).iterator(), (Integer sign) -> leg(sign), (_, _) -> IO.readln("waiting "));
+                        } catch (KnotworkException e) {
+                            System.out.println(e.getMessage());
+                        }
+                        System.out.print(cluster.map(List.of(1, -1), sign -> leg(sign)).stream().reduce(0L, Long::sum));
+                    }
+                }
+                """);
+        String script = """
+                import knotwork, sys
+                def signs():
+                    yield 1
+                    print("waiting ", end="", flush=True)
+                    sys.stdin.read()
+                    yield -1
+                with knotwork.Program(sys.argv[1], command=sys.argv[2:]) as model:
+                    model.call("Main.leg", 1)
+                    try:
+                        model.map("Main.leg", signs())
+                    except Exception as e:
+                        print(e)
+                    print(sum(model.map("Main.leg", [1, -1])), end="")
+                """;
+        try (TestCluster own = TestCluster.start("--coordinators=1", "--workers=1", "--slots=4");
+                Command java = Snippets.clientAlone(own, program);
+                Command python = Command.start(
+                        own.environment(),
+                        "env",
+                        "PYTHONPATH=../../python",
+                        "python3",
+                        "-B",
+                        "-c",
+                        script,
+                        program.jar(),
+                        Jvm.command())) {
+            await().atMost(Command.LIMIT).until(() -> (java.outSoFar() + python.outSoFar()).equals("waiting waiting "));
+
+            own.knotwork("forget", "--first-answers", "--older-than=0s").await().output();
+
+            for (Command client : List.of(java, python)) {
+                Snippets.release(client);
+                assertThat(client.await().out())
+                        .contains("this map has used, so it could mix")
+                        .endsWith("\n0");
+            }
         }
     }
 
