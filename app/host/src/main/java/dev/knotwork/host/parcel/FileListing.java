@@ -27,12 +27,17 @@ public final class FileListing {
     private static final int MOST_FILES = 100_000;
     private static final int MOST_FOLDERS = 200_000;
 
+    /** The nanoseconds to which some kind of disk cuts a file's time. */
+    private static final List<Long> GRAINS =
+            List.of(1L, 100L, 1_000L, 1_000_000L, 10_000_000L, 1_000_000_000L, 2_000_000_000L);
+
     record Found(String path, Path file, Item.Kind kind, long bytes, long modifiedNanos, String mode) {}
 
     /** Why something cannot be stored. */
     public enum Reason {
         LINK("is a link"),
         SPECIAL("is neither a file nor a folder"),
+        IN_PLACE_OF_INPUT("has become a link or a special file"),
         UNREADABLE("cannot be read"),
         BAD_NAME("has a name that is not text in this locale"),
         OUTSIDE("was written outside main's working folder"),
@@ -118,7 +123,8 @@ public final class FileListing {
         long size = folder ? 0 : attributes.size();
         long modified = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
         if (attributes.isSymbolicLink() || attributes.isOther()) {
-            omissions.add(new Omission(path, attributes.isOther() ? Reason.SPECIAL : Reason.LINK));
+            Reason ofNew = attributes.isOther() ? Reason.SPECIAL : Reason.LINK;
+            omissions.add(new Omission(path, before.containsKey(path) ? Reason.IN_PLACE_OF_INPUT : ofNew));
         } else if (!isText(name)) {
             omissions.add(new Omission(path, Reason.BAD_NAME));
         } else if (!Files.isReadable(file)) {
@@ -141,24 +147,27 @@ public final class FileListing {
         return !found.containsKey(path)
                 && (old == null
                         || !(old.mode().isEmpty() || old.mode().equals(modeOf(file)))
-                        || !(folder
-                                ? old.kind() == Item.Kind.FOLDER
-                                : old.modifiedNanos() == modified && old.matches(file)));
+                        || !(folder ? old.kind() == Item.Kind.FOLDER : keepsTime(old, modified) && old.matches(file)));
+    }
+
+    private static boolean keepsTime(Item old, long modified) {
+        return GRAINS.stream().anyMatch(grain -> Math.floorDiv(old.modifiedNanos(), grain) * grain == modified);
     }
 
     private static String modeOf(Path file) throws IOException {
         return PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
     }
 
-    /** What was there before, and has gone or has become another kind of thing. */
+    /** What was there before, and has gone or has become another kind of thing that can be kept. */
     public List<Item> removed() {
         return before.values().stream()
                 .filter(old -> old.kind() == Item.Kind.FOLDER
                         ? !Files.isDirectory(root.resolve(old.path()), NOFOLLOW_LINKS)
                         : !Files.isRegularFile(root.resolve(old.path()), NOFOLLOW_LINKS))
                 .filter(old -> omissions.stream()
-                        .noneMatch(unseen -> unseen.reason == Reason.UNREADABLE
-                                && root.resolve(old.path()).startsWith(root.resolve(unseen.path))))
+                        .noneMatch(unseen ->
+                                (unseen.reason == Reason.UNREADABLE || unseen.reason == Reason.IN_PLACE_OF_INPUT)
+                                        && root.resolve(old.path()).startsWith(root.resolve(unseen.path))))
                 .toList();
     }
 

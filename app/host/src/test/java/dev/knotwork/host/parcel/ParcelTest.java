@@ -86,6 +86,34 @@ class ParcelTest implements ChunkStore {
     }
 
     @Test
+    void anInputIsNoOutputBecauseADiskHasCutItsTime() throws IOException {
+        Path input = Files.writeString(from.resolve("input"), "one");
+        Files.setLastModifiedTime(input, FileTime.fromMillis(5678));
+        List<Item> inputs = stored();
+
+        Files.setLastModifiedTime(input, FileTime.fromMillis(5000));
+
+        assertThat(new FileListing(from, inputs).add(from).files()).isEmpty();
+    }
+
+    @Test
+    void anInputThatHasBecomeALinkIsNotRemovedAndCountsAsLost() throws IOException {
+        Files.writeString(Files.createDirectory(from.resolve("books")).resolve("a"), "one");
+        Files.writeString(from.resolve("latest"), "one");
+        List<Item> inputs = stored();
+        for (String name : List.of("books", "latest")) {
+            Files.createSymbolicLink(from.resolve(name), Files.move(from.resolve(name), outside.resolve(name)));
+        }
+
+        FileListing listing = new FileListing(from, inputs).add(from);
+
+        assertThat(listing.removed()).isEmpty();
+        assertThat(listing.omissions())
+                .hasSize(2)
+                .allMatch(omission -> omission.reason().losesData());
+    }
+
+    @Test
     void filesAndFoldersKeepTheirTimes() throws IOException {
         Path folder = Files.createDirectory(from.resolve("quotes"));
         Files.setLastModifiedTime(Files.createFile(folder.resolve("monday")), FileTime.fromMillis(2000));
