@@ -94,11 +94,16 @@ final class UpgradeGate implements Endpoint {
         return EarlierFolder.hasJoined(dir.resolve("control")) ? State.CONVERTED : State.UNKNOWN;
     }
 
-    /** With fewer than a majority of folders left, as in a restore, all that are left must agree. */
+    /**
+     * With fewer than a majority of folders left, as in a restore, all that are left must agree. A converted one shows that there
+     * was no unfinished call once, but a majority may have gone back and accepted some since.
+     */
     static boolean mayConvert(List<State> members) {
-        return members.contains(State.CONVERTED)
+        int mayHaveCalls =
+                Collections.frequency(members, State.UNFINISHED) + Collections.frequency(members, State.SILENT);
+        return (members.contains(State.CONVERTED) && mayHaveCalls <= members.size() / 2)
                 || Collections.frequency(members, State.IDLE) > members.size() / 2
-                || !(members.contains(State.UNFINISHED) || members.contains(State.SILENT));
+                || mayHaveCalls == 0;
     }
 
     private static State stateOfEarlier(Path control) {

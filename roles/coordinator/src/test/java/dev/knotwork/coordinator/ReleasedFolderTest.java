@@ -120,8 +120,15 @@ class ReleasedFolderTest {
     @Test
     void aMajorityDecidesWhetherCallsAreUnfinished() {
         assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, IDLE, IDLE))).isTrue();
-        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, SILENT)))
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, CONVERTED)))
                 .isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(IDLE, CONVERTED, SILENT))).isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, UNKNOWN)))
+                .isTrue();
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, UNFINISHED)))
+                .isFalse();
+        assertThat(UpgradeGate.mayConvert(List.of(UNFINISHED, CONVERTED, SILENT)))
+                .isFalse();
         assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, UNKNOWN))).isTrue();
         assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, SILENT))).isFalse();
         assertThat(UpgradeGate.mayConvert(List.of(IDLE, UNKNOWN, UNFINISHED))).isFalse();
