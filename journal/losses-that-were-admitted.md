@@ -6,11 +6,11 @@ A model listed 15 ways in which data could be lost, or a first answer be asked t
 | --- | --- |
 | Three about restores: an answer that was dated anew, the last orders, and a rehearsal's backups | See [backups-that-last](backups-that-last.md). The last is fixed. |
 | A contained call near its limit succeeds, is forgotten, and then fails. | A failure now holds only under the same limits, so a colleague's run cannot cause it. Under one limit, the only cure is to keep every success for good. |
-| After an upgrade, a first answer takes a `Ref` and an object that came out of it through two calls. | Open. The plain program for it was refused loudly by a guard that is already there ("it holds a double[] from the content of a Ref"), so we had no test for a fix and withdrew it. It made `Rekeyings.doubt` refuse arguments with an object both in a `Ref` and beside it. |
+| After an upgrade, a first answer takes a `Ref` and an object that came out of it through two calls. | Seen with the release, and [fixed](bugs/upgrade-reasks-object-from-ref.md). |
 | Some answers of the first releases cannot be found, and get successors after `drop --allow-new`. | It cannot be fixed: their keys hold what is gone, such as a chance order. The call is refused until an operator decides. |
 | Listing a field as a cache merges calls. | That is what the listing declares: the field does not tell calls apart. |
-| One converted folder opens the upgrade gate. | Not tried. It needs a release before 0.3.0 to be started again on some of a half-converted cluster's folders. |
-| `fetch --overwrite` on a disk with coarse times, and an output that is cut between two polls | Not tried here. They belong to submitted runs' files. |
+| One converted folder opens the upgrade gate. | [Fixed](bugs/one-converted-folder-opens-gate.md). |
+| `fetch --overwrite` on a disk with coarse times, and an output that is cut between two polls | The first is [fixed](bugs/fetch-undoes-edit-or-drops-linked-input.md). The second has not been tried. |
 | A machine is set back together with its outside marks, in two forms | It cannot be fixed. Such a machine has no trace of its later past, and its peers that do are silent. |
 | All folders and marks are new. | It cannot be fixed: that is a new cluster in every bit. A place of backups refuses it as another cluster. |
 | Most coordinators' clocks are ahead, so `forget` frees recent results. | It cannot be fixed without another source of time. Two restores no longer get one identity whatever the clocks say (`TicketsTest`), though they may rank wrongly. |

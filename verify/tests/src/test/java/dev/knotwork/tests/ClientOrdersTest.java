@@ -2,8 +2,11 @@ package dev.knotwork.tests;
 
 import static dev.knotwork.tests.HiddenStateTest.SHOW;
 import static dev.knotwork.tests.Snippets.program;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.guard.jdk.ClassLocation;
+import java.io.File;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -184,6 +187,67 @@ class ClientOrdersTest extends OnSharedCluster {
                 .singleElement()
                 .asString()
                 .matches("-?\\d+ -?\\d+");
+    }
+
+    @Test
+    void aClientAndARunThatRaceShareAFirstAnswerAndAnotherOrderHasItsOwn() throws Exception {
+        UserProgram program = program(KINDS + """
+                record Desk(Kind kind) { @Override public int hashCode() { return 0; } }
+                static Set<Desk> desks(Kind... kinds) { return Stream.of(kinds).map(Desk::new).collect(Collectors.toSet()); }
+                @Knot(acceptFirstAnswer = true) static long raced(String dir, Set<Desk> desks) {
+                    mark(dir, "asked");
+                    Probe.await(dir, "go");
+                    return new Random().nextLong();
+                }
+                @Knot(acceptFirstAnswer = true) static long drawn(int number) { return new Random().nextLong(); }
+                @Knot(acceptFirstAnswer = true) static String listed(Set<Desk> desks) { return "" + desks.iterator().next().kind(); }
+                public static void main(String[] args) throws Exception {
+                    Set<Desk> inRun = desks(Kind.EUR, Kind.USD), desks = desks(Kind.USD, Kind.EUR);
+                    if (args.length > 0) {
+                        System.out.print(listed(inRun) + listed(desks) + " " + raced(args[0], inRun));
+                        return;
+                    }
+                    String dir = IO.readln();
+                    try (Cluster cluster = Cluster.connect()) {
+                        var answer = cluster.submit(() -> raced(dir, desks));
+                        // Each of these takes as many round trips as that call needs to begin a body of its own.
+                        for (int number : upTo(10)) cluster.call(() -> drawn(number));
+                        save(dir, "go", "");
+                        System.out.print("EURUSD " + answer.get());
+                    }
+                }
+                """);
+        String libraries = System.getProperty("java.class.path")
+                .replace(ClassLocation.of(Snippets.class) + File.pathSeparator, "");
+        try (Command run = cluster.knotwork("run", "--class-path", libraries, Snippets.classes(program), dir);
+                Command client = Snippets.clientAlone(cluster, program)) {
+            Snippets.awaitMarks(dir, "asked", 1);
+            client.process().getOutputStream().write((dir + "\n").getBytes(UTF_8));
+            Snippets.release(client);
+
+            assertThat(client.await().output()).isEqualTo(run.await().output());
+        }
+    }
+
+    /** The client's libraries have maps of their own, so it is another build. */
+    @Test
+    void aClientIsToldOfAnotherBuildsFirstAnswerForSuchATable() throws Exception {
+        UserProgram program = program(KINDS + """
+                @Knot(acceptFirstAnswer = true) static long limit(Map<Kind, Integer> table) { return new Random().nextLong() + table.size(); }
+                public static void main(String[] args) throws Exception {
+                    Map<Kind, Integer> table = filled(new HashMap<>());
+                    if (args.length > 0) {
+                        limit(table);
+                        return;
+                    }
+                    try (Cluster cluster = Cluster.connect()) {
+                        show(() -> cluster.call(() -> limit(table)));
+                    }
+                }
+                """);
+        cluster.run(program, "run");
+
+        assertThat(clientLines(program)).singleElement().asString().contains("from another build");
     }
 
     @Test

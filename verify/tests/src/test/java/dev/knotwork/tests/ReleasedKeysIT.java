@@ -79,6 +79,21 @@ class ReleasedKeysIT {
         }
     }
 
+    /** The release saved the first of these for a copy of the object. */
+    @Test
+    void aCallWithARefAndAnObjectFromItGetsItsAnswerOrIsRefused() throws Exception {
+        try (ReleasedFolder folder = ReleasedFolder.open("handed/c6f78b27.zip")) {
+            Map<String, String> saved = byCall(folder.printed().stream());
+            UserProgram program = new UserProgram(ReleasedFolder.FIXTURES.resolve("handed/handed.jar"), "Handed");
+
+            Map<String, String> now = byCall(folder.cluster().run(program).lines());
+
+            assertThat(now.get("handed-on")).startsWith(REFUSED).contains("a copy of an object from a Ref");
+            assertThat(List.of("picked", "own", "apart"))
+                    .allMatch(call -> saved.get(call).equals(now.get(call)));
+        }
+    }
+
     private Map<String, String> askAll(TestCluster cluster) throws Exception {
         Map<String, String> environment = new HashMap<>(cluster.environment());
         environment.put("PYTHONPATH", "../../python");

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * The lasting keys that one call has in other {@link Keying}s.
  *
  * <p>A client's JVM draws the order of a table of enums at each start, so its answer is saved for any order. Other callers
- * have one order, which a body may follow, so their answers are saved for that. Each kind also takes an answer of the other.
+ * have one order, which a body may follow, so their answers are saved for that. Each kind also takes an answer of the other,
+ * and the first order to be asked shares the clients' execution.
  */
 public final class Rekeyings {
     /** Each takes a look-up. */
@@ -62,6 +63,11 @@ public final class Rekeyings {
     /** Has the arguments' lasting key show no such order, here and for whoever receives the bytes that it returns. */
     public byte[] forAnyOrder(byte[] arguments, ChunkStore store) {
         received.rekey(Keying.IN_ANY_ORDER);
+        return inAnyOrder(arguments, store);
+    }
+
+    /** The same only for whoever receives the bytes. */
+    public static byte[] inAnyOrder(byte[] arguments, ChunkStore store) {
         return Detours.inAnyOrder(arguments, store);
     }
 
@@ -106,6 +112,9 @@ public final class Rekeyings {
         }
         if (mayHaveBeenPartlyCopied()) {
             return "an earlier release copied a library's own objects, except where they were in a constant";
+        }
+        if (inventory.hasKeyBesideItsRef()) {
+            return "an earlier release could pass a copy of an object from a Ref, if a function had handed it on";
         }
         return inventory.skipsHook()
                 ? "an earlier release ran a library's writeReplace on these arguments, which may change them"

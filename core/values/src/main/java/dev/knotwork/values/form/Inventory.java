@@ -46,7 +46,7 @@ public final class Inventory {
 
         /** @param mayFetch if not, it leaves out the content that this process does not have */
         public Inventory of(@Nullable Object[] arguments, boolean mayFetch) {
-            Inventory all = new Inventory(values);
+            Inventory all = new Inventory(values, arguments);
             Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
             Deque<Part> open = new ArrayDeque<>(List.of(walk(arguments)));
             while (!open.isEmpty()) {
@@ -154,8 +154,23 @@ public final class Inventory {
     private boolean namesRefInConstant;
     private final Values values;
 
-    private Inventory(Values values) {
+    private final @Nullable Object[] arguments;
+
+    private Inventory(Values values, @Nullable Object[] arguments) {
         this.values = values;
+        this.arguments = arguments;
+    }
+
+    /** Whether an object with no {@code hashCode} is both in the content of a {@code Ref} and beside it. */
+    public boolean hasKeyBesideItsRef() {
+        if (refs.isEmpty()) {
+            return false;
+        }
+        Set<Object> beside = Collections.newSetFromMap(new IdentityHashMap<>());
+        var _ = UnfilledFields.find(arguments, values.forms, beside::add, _ -> false);
+        return RefsMet.under(refs).stream()
+                .flatMap(met -> met.places.among(beside))
+                .anyMatch(values.ties::hashesByIdentity);
     }
 
     public boolean isComplete() {

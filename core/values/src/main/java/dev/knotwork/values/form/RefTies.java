@@ -116,7 +116,7 @@ final class RefTies {
         places.keySet().removeIf(part -> !hashesByIdentity(part));
     }
 
-    private boolean hashesByIdentity(Object object) {
+    boolean hashesByIdentity(Object object) {
         return values.forms.bind(object.getClass()).form() instanceof ObjectForm
                 && KeptOrder.HASHES_BY_IDENTITY.get(object.getClass());
     }

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,13 @@ final class Relay {
         }
         byte[] likeness = received.likeness();
         Routine index = entry.at(Step.SIBLING);
-        byte[] sibling = look(index, likeness);
+        // A client and another caller must find each other's note, although their keys differ.
+        List<byte[]> subjects = new ArrayList<>(List.of(likeness));
+        placeOfClients(rekeyings).ifPresent(place -> subjects.add(place.key().keyed()));
+        byte[] sibling = null;
+        for (byte[] subject : subjects) {
+            sibling = sibling == null ? look(index, subject) : sibling;
+        }
         if (sibling != null) {
             objectTo(Sibling.read(sibling));
         }
@@ -138,7 +145,9 @@ final class Relay {
         }
         if (sibling == null && asked.step() != Step.DRAFTING) {
             byte[] note = Sibling.of(entry, stamps.ofFirstAnswer(bindings)).toBytes();
-            sibling = offer(index, likeness, stamped(note, stamps.ofSure(bindings)));
+            for (byte[] subject : subjects) {
+                sibling = offer(index, subject, stamped(note, stamps.ofSure(bindings)));
+            }
         }
         // Of two builds that made one at once, only the first to be noted has been served. Earlier releases served
         // both.
@@ -211,7 +220,7 @@ final class Relay {
         }
         if (lasting == null && doubt == null && objection == null) {
             objection = objectionAfterUpgrade();
-            lasting = objection == null ? make(likeness) : null;
+            lasting = objection == null ? make(received, rekeyings, likeness) : null;
         }
         if (lasting == null && strand.frame.isAhead()) {
             throw new Failed(OutOfTurn.outcome()); // A call before it may yet end the doubt.
@@ -243,7 +252,7 @@ final class Relay {
         }
         for (Rekeyings.Place place : (isInAnyOrder ? rekeyings.forClients() : rekeyings.ofClients()).toList()) {
             byte[] found = agreed == null ? lookUnder(place.key()) : null;
-            agreed = found == null ? agreed : place.outcomeOf(found);
+            agreed = found == null || isOfAnotherOrder(place, likeness) ? agreed : place.outcomeOf(found);
         }
         return lasting != null || agreed == null ? lasting : copy(likeness, received.toLasting(agreed));
     }
@@ -286,13 +295,42 @@ final class Relay {
         var _ = offer(entry.at(Step.NOTE), thisBuild(), anyValue);
     }
 
-    /** A new answer, or one that has just been saved under the lasting key. */
-    private byte[] make(byte[] likeness) throws Failed {
+    /**
+     * A new answer, or one that has just been saved under the lasting key. The first order of a table to need one has it made
+     * under the clients' key, so that a client which asks at the same time cannot get another.
+     */
+    private byte[] make(Received received, Rekeyings rekeyings, byte[] likeness) throws Failed {
+        Rekeyings.Place shared = placeOfClients(rekeyings).orElse(null);
+        if (shared == null || !Arrays.equals(likeness, offer(entry.at(Step.NOTE), firstOrderIn(shared), likeness))) {
+            return make(likeness, arguments);
+        }
+        byte[] made = make(shared.key().keyed(), Rekeyings.inAnyOrder(arguments, keys.store()));
+        byte[] own = received.toLasting(shared.outcomeOf(made));
+        return asked.step() == Step.DRAFTING ? own : copy(likeness, own);
+    }
+
+    /** Where a client has this call's answer, unless that is this caller's own key. */
+    private Optional<Rekeyings.Place> placeOfClients(Rekeyings rekeyings) {
+        return isInAnyOrder ? Optional.empty() : rekeyings.ofClients().findAny();
+    }
+
+    /** Whether the answer under the clients' key may follow an order other than this caller's. */
+    private boolean isOfAnotherOrder(Rekeyings.Place ofClients, byte[] likeness) throws Failed {
+        byte[] first = isInAnyOrder ? null : noted(firstOrderIn(ofClients));
+        return first != null && !Arrays.equals(first, likeness);
+    }
+
+    /** The subject of a note of the lasting key whose answer is made under the clients' key. */
+    private static byte[] firstOrderIn(Rekeyings.Place ofClients) {
+        return ("first order " + Key.ofContent(ofClients.key().keyed())).getBytes(UTF_8);
+    }
+
+    private byte[] make(byte[] likeness, byte[] sent) throws Failed {
         if (asked.step() == Step.ENTRY) {
-            return insist(entry.at(Step.LASTING), likeness, arguments);
+            return insist(entry.at(Step.LASTING), likeness, sent);
         }
 
-        byte[] draft = insist(entry.at(Step.DRAFT, asked.series()), likeness, arguments);
+        byte[] draft = insist(entry.at(Step.DRAFT, asked.series()), likeness, sent);
         return asked.step() == Step.DRAFTING ? draft : copy(likeness, draft);
     }
 
