@@ -359,3 +359,8 @@ The control leader moved five more times after the heal, and an analyst waited u
 2. **Each full-size cut has found a new failure,** and each was work that grows with all the keys under way. Seven million are under way, so that a slow shard does not idle the slots, and all must be repeated after a loss.
 3. **A worker** spends 10 µs beside a call's 19 of arithmetic, so even perfect servers would give about 150 s.
 4. **Analysts** share logs and cores with the night. Twelve levels take 0.3 to 0.6 s on the idle cluster, which is over the goal already.
+
+## The eleventh question
+
+Workers now have [one budget](one-budget.md), and servers [bounded queues](bounded-queues.md). On 16 workers those seemed to cost a third of the rate. What do they cost the whole night, through the cut, and what do idle slots lack now?
+The budget goes by delay, and delay grows with the number of shards, so only the full size can say. The cluster is the sixth run's. A few lines that are not in the product print what each worker has under way.

@@ -6,16 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Saved;
 import dev.knotwork.protocol.relay.Patience;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A shard's entries take 60 ms however many are under way, as when its machines are busy and its disks are not. */
+/** A shard's entries take as long however many are under way, as when its machines are busy and its disks are not. */
 class LongTripScenarioTest extends Scenario {
-    @Test
-    void smallCallsDoNotHoldItToTwoEntriesATrip() {
+    @ParameterizedTest
+    @ValueSource(ints = {60, 120})
+    void smallCallsDoNotHoldItToTwoEntriesATrip(int millis) {
         startHubs(2);
         Probe night = worker(0);
         Probe analyst = worker(1);
-        shardLog.delay = 60 * MILLI;
+        shardLog.delay = millis * MILLI;
         analyst.send(new Commit(key(0), new byte[1]), Patience.AT_ONCE);
         network.run(5);
         for (int i = 0; i < 300; i++) {

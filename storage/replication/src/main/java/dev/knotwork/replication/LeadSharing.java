@@ -12,8 +12,14 @@ import java.util.function.Supplier;
  * groups share one of these, and ask it on their own threads. See journal/the-slowest-coordinator.md.
  */
 public final class LeadSharing {
-    /** A machine is full below this percentage of spare time. Packets and syncs leave gaps even then. */
-    private static final int FULL_SPARE = 12;
+    /**
+     * A machine is full below this percentage of spare time. One that sets the pace still has 8 to 15, since packets and syncs leave
+     * gaps, and the workers slow down as it falls behind.
+     */
+    private static final int FULL_SPARE = 20;
+
+    /** A machine that would be left with this much has room, however much more another has. */
+    private static final int AMPLE_SPARE = 40;
 
     /** If its own process takes less than this, it is full of something else, and giving up a lead would gain it nothing. */
     private static final int LEAST_OWN = 15;
@@ -100,9 +106,13 @@ public final class LeadSharing {
         return true;
     }
 
-    /** Whether a lead may go back to its usual machine, which has this load without it. It would otherwise return at once. */
+    /**
+     * Whether a lead may go back to its usual machine, which has this load without it. That must not leave it the fuller of the two,
+     * or it would soon give the lead up again.
+     */
     public synchronized boolean returnsTo(Load usual) {
-        return usual.own() < LEAST_OWN || usual.spare() - leadCost(usual) >= FULL_SPARE + MARGIN;
+        int least = Math.min(gauge.get().spare() + MARGIN, AMPLE_SPARE);
+        return usual.own() < LEAST_OWN || usual.spare() - leadCost(usual) >= least;
     }
 
     public synchronized boolean isBetterOn(Load taker) {

@@ -46,7 +46,23 @@ class LeadSharingTest {
         own = USUAL;
         secondsOfMoves(1, USUAL);
         assertThat(sharing.returnsTo(new Load(18, 50))).isFalse();
+        assertThat(sharing.returnsTo(new Load(50, 40))).isTrue();
+    }
+
+    @Test
+    void aLeadDoesNotGoBackAndForthBetweenTwoMachines() {
+        own = USUAL;
+        secondsOfMoves(1, USUAL);
+        assertThat(sharing.returnsTo(USUAL)).isFalse();
+
+        own = FULL;
         assertThat(sharing.returnsTo(USUAL)).isTrue();
+    }
+
+    @Test
+    void aMachineThatSetsThePaceCountsAsFullThoughItHasGaps() {
+        own = new Load(14, 55);
+        assertThat(secondsOfMoves(5, new Load(42, 40))).containsExactly(3);
     }
 
     @Test

@@ -18,31 +18,31 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>None leaves once the {@link DiskRation} is spent. Commits then gather, which stops grants and so all work.
  *
- * <p>A hurried commit goes in the next entry. It cannot pass those under way, so while such commits come, those are few and short.
+ * <p>A hurried commit goes in the next entry. It cannot pass those under way, so while such commits come, those are limited by what the shard is saving.
  */
 final class Committer {
     private static final int SMALL_BYTES = 128 * 1024;
     private static final int LARGE_BYTES = 512 * 1024;
-    private static final int MAX_UNDER_WAY = 4;
+
+    /** What may be under way goes in so many entries, so that their writes, syncs and trips overlap. */
+    private static final int FULL_ENTRIES = 4;
+
+    /** Short ones, such as those of hurried commits, may come on top. Raft sends a follower no more at once. */
+    private static final int MOST_ENTRIES = 8;
 
     /** An entry is closed at this size, which leaves room for the value that crosses it. */
     private static final int FULL_BYTES = Group.MAX_ENTRY_BYTES / 2;
 
-    /** These take the place of the last two for so long after a small hurried commit. */
+    /** For so long after a small hurried commit, the bytes under way are limited to what it has saved lately. */
     private static final long BRISK_NANOS = 1_000_000_000;
 
-    private static final int BRISK_UNDER_WAY = 2;
-    private static final int BRISK_BYTES = 256 * 1024;
+    /** So many may always be under way, in two entries. */
+    private static final int LEAST_BRISK_BYTES = 512 * 1024;
 
     /**
-     * Two such entries carry too little where the group's trip is long though its disks are quick. So as many may be under way as
-     * it has been saving in this time, up to the next limit.
+     * What is saved is averaged over this time. So it is the longest wait that a full disk adds to a small call, and the longest trip
+     * at which a group keeps its rate. See journal/a-cliff-at-the-log.md.
      */
-    private static final double BRISK_TRIP_NANOS = 100_000_000;
-
-    private static final int MOST_BRISK_UNDER_WAY = 6;
-
-    /** What is saved is averaged over this time. */
     private static final double MEMORY_NANOS = 400_000_000;
 
     /** What a result adds to an entry beside its value, at most. */
@@ -127,7 +127,7 @@ final class Committer {
     }
 
     private Entry lastToLeave() {
-        if (queue.isEmpty() || queue.getLast().bytes >= (now < briskUntil ? BRISK_BYTES : FULL_BYTES)) {
+        if (queue.isEmpty() || queue.getLast().bytes >= entryBytes()) {
             queue.addLast(newEntry());
         }
         return queue.getLast();
@@ -135,7 +135,7 @@ final class Committer {
 
     private Entry nextToLeave() {
         briskUntil = now + BRISK_NANOS;
-        if (queue.isEmpty() || queue.getFirst().bytes >= BRISK_BYTES) {
+        if (queue.isEmpty() || queue.getFirst().bytes >= entryBytes()) {
             queue.addFirst(newEntry());
         }
         queue.getFirst().isHurried = true;
@@ -175,15 +175,22 @@ final class Committer {
 
     /** Whether there is an entry to send, and those under way allow it. */
     private boolean hasRoom() {
-        int most = queuedBytes < SMALL_BYTES ? 1 : now < briskUntil ? briskUnderWay() : MAX_UNDER_WAY;
-        return !queue.isEmpty()
-                && ration.bytes > 0
-                && appends.underWay() < most + (queue.getFirst().isHurried && hurriedUnderWay == 0 ? 1 : 0);
+        if (queue.isEmpty() || ration.bytes <= 0) {
+            return false;
+        }
+        if (queue.getFirst().isHurried && hurriedUnderWay == 0) {
+            return true;
+        }
+        return appends.underWay() < (queuedBytes < SMALL_BYTES ? 1 : MOST_ENTRIES) && sentBytes < mostUnderWay();
     }
 
-    private int briskUnderWay() {
-        double bytes = savedLately * BRISK_TRIP_NANOS / MEMORY_NANOS;
-        return Math.clamp(Math.round(bytes / BRISK_BYTES), BRISK_UNDER_WAY, MOST_BRISK_UNDER_WAY);
+    private int mostUnderWay() {
+        int most = FULL_ENTRIES * FULL_BYTES;
+        return now < briskUntil ? Math.clamp((long) savedLately, LEAST_BRISK_BYTES, most) : most;
+    }
+
+    private int entryBytes() {
+        return Math.max(LEAST_BRISK_BYTES / 2, mostUnderWay() / FULL_ENTRIES);
     }
 
     private void send() {
