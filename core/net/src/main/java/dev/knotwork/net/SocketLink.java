@@ -56,6 +56,7 @@ final class SocketLink implements Link, SocketEvents {
     private long lastFrame = -FOREVER;
     private long lastWrite;
     private long carried;
+    private long carriedAtSweep;
 
     /** On the loop's {@link SocketLoop#attentive} clock, once the link has opened. */
     private long lastHeard = NEVER;
@@ -299,8 +300,12 @@ final class SocketLink implements Link, SocketEvents {
         if (now - lastWrite >= FailureTimes.HEARTBEAT_NANOS) {
             beat(now);
         }
-        incoming.trim();
-        frame.trim();
+        // A busy link would only grow them again.
+        if (carried - carriedAtSweep < Frames.KEPT_BYTES) {
+            incoming.trim();
+            frame.trim();
+        }
+        carriedAtSweep = carried;
     }
 
     void checkPeer() {

@@ -63,6 +63,18 @@ class ColdReadScenarioTest extends Scenario {
         assertHas(asker, 1);
     }
 
+    @Test
+    void thePatientKeysOfSeveralHubsShareOneRead() {
+        asker.send(new Claim(KEY), 40 * Network.MILLI);
+        network.run(2);
+        stranger.send(new Claim(key(2)), 40 * Network.MILLI);
+        network.run(100);
+        assertThat(coldReads).hasSize(1);
+        finish(coldReads);
+        assertHas(asker, 1);
+        assertThat(stranger.take(Granted.class)).hasSize(1);
+    }
+
     private void finish(List<Runnable> reads) {
         assertThat(reads).isNotEmpty();
         List.copyOf(reads).forEach(Runnable::run);

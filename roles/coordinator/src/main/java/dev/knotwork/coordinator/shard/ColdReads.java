@@ -26,28 +26,34 @@ final class ColdReads {
     /** A job stops once it has read this much, which bounds the memory of all. */
     private static final int JOB_BYTES = 1 << 20;
 
+    /** Waking a reader costs more than a read from the page cache, so keys wait this long for company if their askers can. */
+    private static final long GATHER_NANOS = 5_000_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     interface Listener {
         void read(Pending pending, Link asker, byte @Nullable [] value);
     }
 
+    private record Read(Pending pending, Link asker) {}
+
     private final class ReadBatch implements Runnable {
-        final Link asker;
-        final List<Pending> keys = new ArrayList<>();
+        final List<Read> reads;
         final List<byte @Nullable []> values = new ArrayList<>();
         final Marks marks = results.marks();
 
         @Nullable
         Throwable failure;
 
-        ReadBatch(Link asker) {
-            this.asker = asker;
+        ReadBatch(List<Read> reads) {
+            this.reads = reads;
         }
 
         @Override
         public void run() {
             try {
-                for (int bytes = 0; values.size() < keys.size() && bytes < JOB_BYTES; ) {
-                    byte[] value = results.get(keys.get(values.size()).key());
+                for (int bytes = 0; values.size() < reads.size() && bytes < JOB_BYTES; ) {
+                    byte[] value = results.get(reads.get(values.size()).pending.key());
                     values.add(value);
                     bytes += value == null ? 0 : value.length;
                 }
@@ -65,6 +71,11 @@ final class ColdReads {
     private final ArrayDeque<ReadBatch> finished = new ArrayDeque<>();
     private int underWay;
 
+    /** The least of those that have come in this turn. */
+    private long patience = NEVER;
+
+    private long due = NEVER;
+
     ColdReads(Loop loop, Results results, Listener listener) {
         this.loop = loop;
         this.results = results;
@@ -72,6 +83,7 @@ final class ColdReads {
     }
 
     void add(Pending pending, Link asker) {
+        patience = Math.min(patience, pending.hurried ? 0 : Math.min(asker.patience(), GATHER_NANOS));
         if (pending.hurried) {
             queueOf(asker).addFirst(pending);
         } else {
@@ -79,14 +91,20 @@ final class ColdReads {
         }
     }
 
-    void tick() {
+    /** Returns when to call it again. */
+    long tick(long now) {
         for (ReadBatch job; (job = finished.poll()) != null; ) {
             underWay--;
             finish(job);
         }
-        if (!waiting.isEmpty()) {
-            List.copyOf(waiting.keySet()).forEach(this::start);
+        due = patience == NEVER ? due : Math.min(due, now + patience);
+        patience = NEVER;
+        if (now < due) {
+            return due;
         }
+        start();
+        due = waiting.isEmpty() ? NEVER : now;
+        return NEVER;
     }
 
     private void finish(ReadBatch job) {
@@ -95,33 +113,35 @@ final class ColdReads {
         } else if (job.failure instanceof RuntimeException exception) {
             throw exception;
         }
-        int read = job.marks.equals(results.marks()) ? job.values.size() : 0;
-        for (int i = 0; i < read; i++) {
-            listener.read(job.keys.get(i), job.asker, job.values.get(i));
+        int done = job.marks.equals(results.marks()) ? job.values.size() : 0;
+        for (int i = 0; i < done; i++) {
+            listener.read(job.reads.get(i).pending, job.reads.get(i).asker, job.values.get(i));
         }
-        job.keys
-                .subList(read, job.keys.size())
-                .reversed()
-                .forEach(key -> queueOf(job.asker).addFirst(key));
+        for (Read left : job.reads.subList(done, job.reads.size()).reversed()) {
+            queueOf(left.asker).addFirst(left.pending);
+            patience = 0;
+        }
     }
 
     /** Reads for a hub only while it keeps up with its answers. One that is served goes behind the others. */
-    private void start(Link asker) {
-        if (underWay == MOST_JOBS || asker.isBackedUp()) {
-            return;
-        }
-        ArrayDeque<Pending> queue = queueOf(asker);
-        while (underWay < MOST_JOBS && !queue.isEmpty()) {
-            ReadBatch job = new ReadBatch(asker);
-            while (job.keys.size() < JOB_KEYS && !queue.isEmpty()) {
-                job.keys.add(queue.removeFirst());
+    private void start() {
+        List<Read> reads = new ArrayList<>();
+        int most = (MOST_JOBS - underWay) * JOB_KEYS;
+        for (Link asker : List.copyOf(waiting.keySet())) {
+            if (reads.size() < most && !asker.isBackedUp()) {
+                ArrayDeque<Pending> queue = queueOf(asker);
+                while (reads.size() < most && !queue.isEmpty()) {
+                    reads.add(new Read(queue.removeFirst(), asker));
+                }
+                waiting.remove(asker);
+                if (!queue.isEmpty()) {
+                    waiting.put(asker, queue);
+                }
             }
-            underWay++;
-            results.readers().execute(job);
         }
-        waiting.remove(asker);
-        if (!queue.isEmpty()) {
-            waiting.put(asker, queue);
+        for (int from = 0; from < reads.size(); from += JOB_KEYS) {
+            underWay++;
+            results.readers().execute(new ReadBatch(reads.subList(from, Math.min(reads.size(), from + JOB_KEYS))));
         }
     }
 

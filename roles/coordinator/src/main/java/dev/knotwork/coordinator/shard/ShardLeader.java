@@ -340,8 +340,8 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     @Override
     public long tick(long now) {
         sections.drain();
-        coldReads.tick();
-        long next = Math.min(peers.tick(now), Math.min(super.tick(now), committer.tick(now)));
+        long next = Math.min(coldReads.tick(now), peers.tick(now));
+        next = Math.min(next, Math.min(super.tick(now), committer.tick(now)));
         orphans = orphans && committer.bytes() > 0;
         next = Math.min(next, hearing.tick(now));
         if (mayGrant()) {
