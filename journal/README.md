@@ -53,7 +53,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
-| [where-the-nights-time-goes](where-the-nights-time-goes.md) | Three nights at full size and a quarter of one: the limit, the tables, a hang, and what stands in the way | Yes |
+| [where-the-nights-time-goes](where-the-nights-time-goes.md) | Each night at full size, and the smaller trials between: the limit, the tables, a hang, and what stands in the way | Yes |
 | [one-machine-after-rows](one-machine-after-rows.md) | 14.8 µs a call against a goal of 7, the peer, and each thread's part | Yes |
 | [a-first-answer-refused](a-first-answer-refused.md) | A failure passes on no date to its caller | Fixed |
 | [what-is-left-of-a-call](what-is-left-of-a-call.md) | A worker's profile and roofline on separate machines. Five small changes save 0.6 µs, and no large cost is left. | Yes |
@@ -77,6 +77,7 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | Entry | What was chosen | Does it stand? |
 | --- | --- | --- |
 | [the-slowest-coordinator](the-slowest-coordinator.md) | Bulk goes in rounds, leads move by load, and a paused worker no longer puts small calls in line. | Yes |
+| [a-cliff-at-the-log](a-cliff-at-the-log.md) | Entries under way are limited by bytes, and a lead moves sooner and does not come straight back. | Yes |
 | [a-storm-of-leaders](a-storm-of-leaders.md) | A hub takes up its new leaders together, and its own delays move no lead. | Yes |
 | [the-clients-consumer](the-clients-consumer.md), [workers-pauses](workers-pauses.md) | Properties are compared by their table's nodes, and fresh pages are touched ahead of a collection. | Yes |
 | [forks-as-rows](forks-as-rows.md), [one-machine-after-sharing](one-machine-after-sharing.md) | A busy body's forks go together. An empty call is no cheaper. | Yes |

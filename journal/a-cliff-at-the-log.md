@@ -45,3 +45,15 @@ The same night showed two faults in [moving leads by load](the-slowest-coordinat
 - **Leads went back and forth.** On the small cluster four leads were given up, handed back 5 to 13 s later, and given up again. A lead now returns only if its usual machine would be left with more room than the present one has, or with 40%.
 
 The length of a shard's queue would be the more direct sign. But a queue stands at the leader when a follower is the slow one, and moving the lead then gains nothing.
+
+## Two small costs from the same profiles
+
+Neither has been timed by itself. The figures are their samples in the eleventh night.
+
+| Cost | Change |
+| --- | --- |
+| A filter passes one absent key in 400 for each of a shard's runs, and each hub's and worker's few such keys went to a reader by themselves. Waking it took 0.06 to 0.1 of a coordinator's cores, more than the reads did. | Patient keys wait up to 5 ms, and share a job. |
+| Each link let go of its buffers ten times a second, and a busy one grew them again. That was 3% of a hub's thread. | Only a link that has carried little does. |
+
+Two larger ones are left. The hubs inside 70 coordinators keep idle trunks to each other, whose heartbeats are about 600 of a coordinator's 4,300 packets a second. Slowing them would delay every rule that waits for a silent hub.
+And a claim reads one line of each run's filter, in small pages, which grew to a quarter of a shard's thread.

@@ -364,3 +364,64 @@ The control leader moved five more times after the heal, and an analyst waited u
 
 Workers now have [one budget](one-budget.md), and servers [bounded queues](bounded-queues.md). On 16 workers those seemed to cost a third of the rate. What do they cost the whole night, through the cut, and what do idle slots lack now?
 The budget goes by delay, and delay grows with the number of shards, so only the full size can say. The cluster is the sixth run's. A few lines that are not in the product print what each worker has under way.
+
+## The eleventh run, the whole night, at fac5c5c8
+
+**It took 315 s, against a goal of 180 and a limit of 87. The digest was right,** and so were the analysts' 13,426 answers. The cut was from 60 to 90 s. This is one run.
+
+| Seconds | Million results a second | An analyst's median | p99 |
+| --- | --- | --- | --- |
+| The 10 before the night | | 325 ms | 688 ms |
+| 0 to 20 | 12 | 0.9 s | 4.8 s |
+| 20 to 58 | 18 | 1.0 s | 3.4 s |
+| 58 to 90, the cut | 11 | 1.8 s | 6.4 s |
+| 90 to 125, after the heal | 11 | 1.8 s | 5.7 s |
+| 125 to 170 | 15 | 1.2 s | 4.1 s |
+| From 170 | 13 | 0.8 s | 6.9 s, and 15 at most |
+
+The bounds had ended the long stalls. The client never waited more than 2.4 s for an answer, where it had waited 17, and no call was refused. But the rate fell as the night went on.
+
+| Seconds until half, 90% and all had | Got under way | Done half of their work | Finished |
+| --- | --- | --- | --- |
+| 100 workers | 2, 2, 5 | 150, 166, 184 | 310, 310, 312 |
+| 25 hubs | 4, 6, 6 | 150, 162, 168 | 310, 310, 312 |
+| 70 coordinators | 6, 6, 6 | 152, 156, 157 | 312, 312, 312 |
+
+| Share of the cores' time | Workers | Hubs | Coordinators |
+| --- | --- | --- | --- |
+| Computing | 51% | 25% | 25% |
+| In the kernel, for packets and syncs | 5% | 27% | 31% |
+| Taken by the host | 4%, and up to 50% | 6%, and up to 18% | 7%, and up to 45% |
+| Idle | 40% | 41% | 34%, and 3% more while the disk works |
+
+There was no long tail: all machines were waiting for each other to the end. Slots were in calls for 47% of the time.
+
+| What an idle slot lacked, from 170 s on | Share |
+| --- | --- |
+| Room in the budget, since a fifth of its claims and commits were late | 70% |
+| Grants, with a full window | 27% |
+| Top-level calls | 1% |
+
+**The machines mostly waited for one or two coordinators,** whose shards had fallen off [a cliff at their logs](a-cliff-at-the-log.md). Our first guess was the budget's weight on late calls, since it stopped all workers for seconds at a time. But the slow shards never ran dry meanwhile, so it cost no rate.
+Leads changed hands 386 times after the start, and each change emptied every worker's cache.
+
+The cluster took 259 core-hours. Of those, 37 went on holding it while the client worked out the expected digest.
+
+## The twelfth question
+
+Is it the limit on entries under way that holds those shards? And where does an analyst's call wait?
+One machine's trips are too short to show either. A seventh of the cluster gives each machine the night's load, and the old rules and the new can take turns on it.
+
+[It was that limit.](a-cliff-at-the-log.md#what-it-gained) Without it each worker saved 246,000 results a second, and **its scheduler's thread became the bottleneck.** Where that had 0.85 of a core or more, answers stood in its line for over 100 ms and two slots idled.
+
+In a third run, a third of the workers had each size of window, and all their slots' threads went to nice 10 and back every 8 s. The figures are thousands of steps a second on a worker, and the workers differ by up to a half.
+
+| Window | In the second run, when all had 65,000 | In the third, at nice 0 | At nice 10 |
+| --- | --- | --- | --- |
+| 16,000 | 340 | 314 | 329 |
+| 33,000 | 403 | 412 | 432 |
+| 65,000 | 392 | 426 | 432 |
+
+A narrower window gains no rate, so we left it. The analysts' median was 0.7 s in that run, against 1.05.
+Nice slots gain about 3%. We did not build that: a program's threads and processes would inherit it, and a worker would lose to any other process on its machine.
+The three runs took 32 core-hours.
