@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +45,17 @@ final class Stalls {
     private static final long EXPIRY_NANOS = 10_000_000_000L;
     private static final long SEARCH_NANOS = 250_000_000;
 
-    /** A search blocks the loop, so a large graph is searched less often. */
+    /** A search blocks the loop, so it rests the longer the more it has read. */
     private static final long SEARCH_NANOS_PER_EDGE = 10_000;
+
+    /**
+     * The waits of more calls than this are searched in slices, until one shows a cycle. A night leaves tens of thousands, and every
+     * top-level call passes this loop twice. See journal/a-small-calls-path.md.
+     */
+    private static final int FEW_CALLS = 1024;
+
+    private static final int LEAST_OLD_CALLS = 128;
+    private static final long SLICE_NANOS = 25_000_000;
 
     /** At this many, half are dropped. A wait that lasts is reported again. */
     private static final int MAX_EDGES = 200_000;
@@ -60,10 +71,24 @@ final class Stalls {
     private static final long AGE_NANOS = 1_000_000_000;
 
     private final Map<Node, Map<Key, Stall>> graph = new LinkedHashMap<>();
+
+    /** Its calls, from the one whose turn in a slice is next. */
+    private final SequencedSet<Node> turns = new LinkedHashSet<>();
+
+    /** The calls of which some wait has been reported since they were searched. */
+    private final Set<Node> fresh = new LinkedHashSet<>();
+
+    /** How many of the graph's calls each has. */
+    private final Map<Long, Integer> bundles = new LinkedHashMap<>();
+
     private final LockCycles lockCycles = new LockCycles();
     private final Consumer<Message> tellAll;
     private int edges;
     private long nextSearch;
+    private long nextLockSearch;
+
+    /** The last search found some, and may have stopped at its limit. */
+    private boolean mayHaveCycles;
 
     private record Node(long bundle, Key call) {}
 
@@ -103,10 +128,16 @@ final class Stalls {
                 makeRoom(now);
             }
             stall = new Stall(edge, now - AGE_NANOS);
-            graph.computeIfAbsent(parent, unused -> new LinkedHashMap<>(2)).put(edge.child(), stall);
+            if (!graph.containsKey(parent)) {
+                graph.put(parent, new LinkedHashMap<>(2));
+                turns.add(parent);
+                bundles.merge(parent.bundle, 1, Integer::sum);
+            }
+            waitsOf(parent).put(edge.child(), stall);
             edges++;
         }
         stall.reported = now;
+        fresh.add(parent);
         if (!stall.hubs.contains(hub)) {
             stall.hubs.add(hub);
         }
@@ -118,7 +149,7 @@ final class Stalls {
      */
     private void makeRoom(long now) {
         Map<Node, Integer> waiters = new HashMap<>();
-        graph.values().forEach(waits -> waits.values().forEach(stall -> waiters.merge(stall.child(), 1, Integer::sum)));
+        all().forEach(stall -> waiters.merge(stall.child(), 1, Integer::sum));
         List<Node> free = new ArrayList<>(graph.keySet());
         free.removeIf(waiters::containsKey);
         Collections.shuffle(free, new SplittableRandom(now));
@@ -131,7 +162,7 @@ final class Stalls {
                     free.add(stall.child());
                 }
             }
-            graph.remove(node);
+            remove(node);
         }
     }
 
@@ -141,28 +172,85 @@ final class Stalls {
 
     /** Returns when to call it again. */
     long tick(long now) {
-        if (hasWaits() && now >= nextSearch) {
-            Set<Long> brokenRuns = new LinkedHashSet<>();
-            search(graph.keySet(), Edge::bundle, node -> waitsOf(node).values(), cycle -> fail(cycle, brokenRuns));
-            searchAcrossBundles();
-            brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
-            graph.values().removeIf(waits -> {
-                waits.values().removeIf(stall -> now - stall.reported > EXPIRY_NANOS);
-                return waits.isEmpty();
-            });
-            lockCycles.search(
-                    graph.values().stream()
-                            .flatMap(waits -> waits.values().stream())
-                            .map(stall -> stall.edge),
-                    now);
-            edges = graph.values().stream().mapToInt(Map::size).sum();
-            nextSearch = now + Math.max(SEARCH_NANOS, edges * SEARCH_NANOS_PER_EDGE);
+        if (!graph.isEmpty() && now >= nextSearch) {
+            nextSearch = now + searchOn(now);
         }
-        return hasWaits() ? nextSearch : Long.MAX_VALUE;
+        if (!lockCycles.isEmpty() && now >= nextLockSearch) {
+            lockCycles.search(all().map(stall -> stall.edge), now);
+            nextLockSearch = now + Math.max(SEARCH_NANOS, edges * SEARCH_NANOS_PER_EDGE);
+        }
+        return Math.min(
+                graph.isEmpty() ? Long.MAX_VALUE : nextSearch, lockCycles.isEmpty() ? Long.MAX_VALUE : nextLockSearch);
     }
 
-    private boolean hasWaits() {
-        return edges > 0 || !lockCycles.isEmpty();
+    /** Returns how long to rest. */
+    private long searchOn(long now) {
+        if (graph.size() > FEW_CALLS && !mayHaveCycles) {
+            List<List<Stall>> cycles = new ArrayList<>();
+            Set<Node> done = searchInAnyBundle(nextSlice(), cycles::add);
+            if (cycles.isEmpty()) {
+                long nanos = SEARCH_NANOS_PER_EDGE
+                        * done.stream()
+                                .flatMap(node -> inEachBundle(node).stream())
+                                .mapToLong(node -> expire(node, now))
+                                .sum();
+                return Math.max(nanos, Math.clamp(4 * nanos, SLICE_NANOS, SEARCH_NANOS));
+            }
+        }
+        searchWhole(now);
+        return Math.max(SEARCH_NANOS, edges * SEARCH_NANOS_PER_EDGE);
+    }
+
+    /** The calls with fresh waits, since every new cycle has one. As many others take their turn, so that their waits can expire. */
+    private List<Node> nextSlice() {
+        List<Node> slice = new ArrayList<>(fresh);
+        List<Node> old = turns.stream().limit(LEAST_OLD_CALLS + fresh.size()).toList();
+        old.forEach(turns::addLast);
+        slice.addAll(old);
+        fresh.clear();
+        return slice;
+    }
+
+    /** It begins with the oldest waits, so a cycle is broken where it was entered. */
+    private void searchWhole(long now) {
+        fresh.clear();
+        Set<Long> brokenRuns = new LinkedHashSet<>();
+        search(graph.keySet(), Edge::bundle, node -> waitsOf(node).values(), cycle -> fail(cycle, brokenRuns));
+        List<List<Stall>> acrossBundles = new ArrayList<>();
+        if (bundles.size() > 1) {
+            searchInAnyBundle(graph.keySet(), acrossBundles::add);
+        }
+        acrossBundles.forEach(this::handOver);
+        mayHaveCycles = !brokenRuns.isEmpty() || !acrossBundles.isEmpty();
+        brokenRuns.forEach(run -> tellAll.accept(new Abstain(run)));
+        List.copyOf(graph.keySet()).forEach(node -> expire(node, now));
+    }
+
+    /** Drops the old waits of a call that has just been searched. Returns how many it had. */
+    private int expire(Node call, long now) {
+        Map<Key, Stall> waits = graph.get(call);
+        if (waits == null) {
+            return 0;
+        }
+        int had = waits.size();
+        waits.values().removeIf(stall -> now - stall.reported > EXPIRY_NANOS);
+        edges -= had - waits.size();
+        if (waits.isEmpty()) {
+            remove(call);
+        }
+        return had;
+    }
+
+    private void remove(Node call) {
+        if (graph.remove(call) != null) {
+            fresh.remove(call);
+            turns.remove(call);
+            bundles.computeIfPresent(call.bundle, (_, calls) -> calls == 1 ? null : calls - 1);
+        }
+    }
+
+    private Stream<Stall> all() {
+        return graph.values().stream().flatMap(waits -> waits.values().stream());
     }
 
     /**
@@ -172,9 +260,7 @@ final class Stalls {
     List<Status.Stall> longest(Predicate<Long> active, LongFunction<String> shownId) {
         Set<Key> listed = new HashSet<>();
         Map<List<Object>, Integer> alike = new HashMap<>();
-        return graph.values().stream()
-                .flatMap(waits -> waits.values().stream())
-                .filter(stall -> active.test(stall.edge.run()))
+        return all().filter(stall -> active.test(stall.edge.run()))
                 .sorted(Comparator.comparingLong(stall -> stall.since - stall.reported))
                 .filter(stall -> listed.add(stall.edge.child()))
                 .filter(stall -> alike.merge(kindOf(stall.edge), 1, Integer::sum) <= LISTED_ALIKE)
@@ -198,9 +284,10 @@ final class Stalls {
      *
      * @param bundleOf the bundle in which to follow an edge's child
      * @param found takes the waits of each cycle, in order
+     * @return the calls whose waits have all been followed
      */
-    private static void search(
-            Set<Node> roots,
+    private static Set<Node> search(
+            Collection<Node> roots,
             ToLongFunction<Edge> bundleOf,
             Function<Node, Collection<Stall>> waitsOf,
             Consumer<List<Stall>> found) {
@@ -237,7 +324,7 @@ final class Stalls {
                     cycle.add(stall);
                     found.accept(cycle);
                     if (++breaks == MAX_BREAKS) {
-                        return;
+                        return latestOfDone.keySet();
                     }
                 } else if (latestOfDone.containsKey(child)) {
                     stall.lasted(latestOfDone.get(child));
@@ -247,21 +334,31 @@ final class Stalls {
                 }
             }
         }
+        return latestOfDone.keySet();
     }
 
-    private static void fail(List<Stall> cycle, Set<Long> brokenRuns) {
+    private void fail(List<Stall> cycle, Set<Long> brokenRuns) {
+        edges--;
         order(cycle.getLast(), describe(cycle));
         brokenRuns.add(cycle.getLast().edge.run());
     }
 
-    private void searchAcrossBundles() {
-        if (graph.keySet().stream().mapToLong(Node::bundle).distinct().count() < 2) {
-            return;
-        }
-        Map<Node, List<Stall>> merged = new LinkedHashMap<>();
-        graph.forEach((node, waits) -> merged.computeIfAbsent(new Node(0, node.call), _ -> new ArrayList<>())
-                .addAll(waits.values()));
-        search(merged.keySet(), _ -> 0, node -> merged.getOrDefault(node, List.of()), this::handOver);
+    /** Follows each call in all its bundles at once, and takes out no edge. */
+    private Set<Node> searchInAnyBundle(Collection<Node> roots, Consumer<List<Stall>> found) {
+        List<Node> inAny = roots.stream().map(node -> new Node(0, node.call)).toList();
+        return search(inAny, _ -> 0, this::copyOfWaitsInEachBundle, found);
+    }
+
+    private List<Stall> copyOfWaitsInEachBundle(Node call) {
+        List<Stall> waits = new ArrayList<>(1);
+        inEachBundle(call).forEach(node -> waits.addAll(waitsOf(node).values()));
+        return waits;
+    }
+
+    private List<Node> inEachBundle(Node call) {
+        List<Node> nodes = new ArrayList<>(bundles.size());
+        bundles.keySet().forEach(bundle -> nodes.add(new Node(bundle, call.call)));
+        return nodes;
     }
 
     private void handOver(List<Stall> cycle) {
@@ -278,7 +375,8 @@ final class Stalls {
         cycle.stream()
                 .map(stall -> stall.edge)
                 .filter(edge -> edge.bundle() != lowest)
-                .forEach(edge -> waitsOf(new Node(edge.bundle(), edge.parent())).remove(edge.child()));
+                .forEach(edge ->
+                        edges -= waitsOf(new Node(edge.bundle(), edge.parent())).remove(edge.child()) == null ? 0 : 1);
     }
 
     private static void order(Stall stall, String message) {

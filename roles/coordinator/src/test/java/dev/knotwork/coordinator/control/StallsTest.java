@@ -9,11 +9,14 @@ import dev.knotwork.values.Key;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StallsTest {
     private static final int CROWD = 300_000;
+    private static final long SECOND = 1_000_000_000;
     private static final long ROUND_NANOS = 4_000_000_000L;
 
     private final List<Break> orders = new ArrayList<>();
@@ -43,6 +46,52 @@ class StallsTest {
             assertThat(order.parent().low()).isLessThan(length);
             assertThat(order.message()).contains("needs its own result");
         });
+    }
+
+    @Test
+    void aCrowdThatLastsIsSearchedInSlicesAndExpires() {
+        IntStream.range(10, 50_000).forEach(i -> report(i, -i, 0));
+        long now = stalls.tick(0);
+
+        report(0, 1, now);
+        now = takeShortTurn(now);
+        report(1, 0, now);
+        now = stalls.tick(now);
+        assertThat(orders).hasSize(1);
+
+        assertThat(tickUntil(now, 9 * SECOND)).isLessThan(10 * SECOND);
+        assertThat(tickUntil(10 * SECOND, 30 * SECOND)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void anOldWaitInACrowdStaysWhileItLeadsToAFreshOne() {
+        report(0, 1, 0);
+        long now = 0;
+        for (int second = 0; second < 40; second++) {
+            for (int i = 0; i < 2000; i++) {
+                report(10 + 2000 * second + i, -1, now);
+            }
+            report(1, 2, now);
+            now = tickUntil(now, (second + 1) * SECOND);
+        }
+        report(2, 0, now);
+        stalls.tick(now);
+        assertThat(orders).hasSize(1);
+    }
+
+    /** It rests the longer the more it has read. */
+    private long takeShortTurn(long now) {
+        long next = stalls.tick(now);
+        assertThat(next - now).isLessThan(SECOND / 20);
+        return next;
+    }
+
+    private long tickUntil(long from, long until) {
+        long now = from;
+        while (now < until) {
+            now = stalls.tick(now);
+        }
+        return now;
     }
 
     private void report(int parent, int child, long now) {
