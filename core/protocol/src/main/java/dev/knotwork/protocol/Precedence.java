@@ -13,12 +13,12 @@ import dev.knotwork.protocol.KeyMessage.Watch;
  * message, which {@link KeyMessage} allows. News of a worker that sends sections concerns only those, so it waits with them.
  *
  * <p>Behind a fence, a small call waits for the whole line, which at the slowest shard or its hubs holds every worker's window. So nothing
- * that a pause or a loss sets off may be one. See journal/the-slowest-coordinator.md.
+ * that a pause, a loss or a new leader sets off may be one. See journal/the-slowest-coordinator.md.
  */
 enum Precedence {
     /** It waits in line. */
     BULK,
-    /** It waits in line, and nothing about its key passes it. Coming late, it would undo a later message. */
+    /** It waits in line, and nothing about its key passes it. Coming late, it would undo a later message. Without a key, it only must not come early. */
     BINDING,
     /** It passes the line, but none of its own kind. */
     PASSING,
@@ -28,7 +28,7 @@ enum Precedence {
     static Precedence of(Message message, boolean hurried) {
         return switch (message) {
             case KeyMessage _ when hurried -> PASSING;
-            case Release _, Fail _, Failed _, Hold _, Watch _ -> BINDING;
+            case Release _, Fail _, Failed _, Hold _, Watch _, NodeMessage.Repeated _ -> BINDING;
             case KeyMessage _, SectionMessage _ -> BULK;
             case WorkMessage _,
                     NodeMessage.Alarm _,

@@ -57,6 +57,19 @@ class IntakeTest {
     }
 
     @Test
+    void norDoesTheEndOfWhatIsRepeatedToANewLeaderWhichStillComesAfterIt() {
+        Peer peer = new Peer();
+        peer.flood(50_000);
+        peer.send(new NodeMessage.Repeated(), 0);
+        peer.send(new Claim(key(-1)), HURRIED);
+        peer.deliver();
+
+        assertThat(peer.received).hasSizeLessThan(2 * TURN_MESSAGES).endsWith(new Claim(key(-1)));
+        drain();
+        assertThat(peer.received).hasSize(50_002).endsWith(new NodeMessage.Repeated());
+    }
+
+    @Test
     void linksTakeTurnsWithTheirBulk() {
         Peer heavy = new Peer();
         Peer light = new Peer();

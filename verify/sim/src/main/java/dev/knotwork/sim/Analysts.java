@@ -10,6 +10,7 @@ import dev.knotwork.sim.cluster.Shape;
 import dev.knotwork.sim.cluster.World;
 import dev.knotwork.sim.net.Costs;
 import dev.knotwork.sim.net.Machine;
+import dev.knotwork.sim.net.SimLoop;
 import dev.knotwork.sim.program.Program;
 import dev.knotwork.sim.program.Programs;
 import dev.knotwork.sim.program.Script;
@@ -18,6 +19,7 @@ import dev.knotwork.sim.program.Script.Each;
 import dev.knotwork.sim.program.Script.Work;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Analysts who each make a small call a second, twelve deep, while a night of short calls saturates one kind of server. */
 final class Analysts implements Program {
@@ -78,6 +80,22 @@ final class Analysts implements Program {
         analysts.besideTheNight(trial, Bottleneck.SHARD);
     }
 
+    /** A shard gets a new leader that is far slower than the last, so the night's whole windows come to stand in front of it. */
+    static void playAmidAChangeOfLeader(Trial trial) {
+        Analysts analysts = new Analysts(trial);
+        World world = analysts.world;
+        world.clock.after(IDLE_NANOS + NIGHT_NANOS / 4, () -> {
+            for (Machine machine : world.coordinators) {
+                SimLoop shard =
+                        Objects.requireNonNull(machine.nodes.getFirst().loops.get(0));
+                shard.ownCosts = new Costs(10 * MICROS, 26 * MICROS, 150 * MICROS, 0, false);
+                shard.sectionByteNanos = 6000;
+            }
+            world.groups.getFirst().depose();
+        });
+        analysts.callThroughout(trial);
+    }
+
     private void besideTheNight(Trial trial, Bottleneck bottleneck) {
         boolean isHub = bottleneck == Bottleneck.HUB;
         for (Machine machine : isHub ? world.hubs : world.coordinators) {
@@ -88,6 +106,10 @@ final class Analysts implements Program {
                 }
             });
         }
+        callThroughout(trial);
+    }
+
+    private void callThroughout(Trial trial) {
         for (int i = 0; i < 20; i++) {
             world.clock.after(i * 50L * MILLIS, () -> call(world.submit(List.of())));
         }

@@ -79,6 +79,7 @@ enum Scenario {
     FULL_HUB,
     FULL_SHARD,
     FULL_SHARD_AMID_PAUSES,
+    FULL_NEW_LEADER,
     ONE_RERUN,
     THREE_RERUNS,
     TEN_RERUNS,
@@ -158,6 +159,7 @@ enum Scenario {
             case FULL_HUB -> Analysts.play(trial, Analysts.Bottleneck.HUB);
             case FULL_SHARD -> Analysts.play(trial, Analysts.Bottleneck.SHARD);
             case FULL_SHARD_AMID_PAUSES -> Analysts.playAmidPauses(trial);
+            case FULL_NEW_LEADER -> Analysts.playAmidAChangeOfLeader(trial);
             case ONE_RERUN -> Overload.play(trial, 1);
             case THREE_RERUNS -> Overload.play(trial, 3);
             case TEN_RERUNS -> Overload.play(trial, 10);

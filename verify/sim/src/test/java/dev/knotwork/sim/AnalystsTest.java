@@ -21,4 +21,11 @@ class AnalystsTest {
         var figures = Trials.play(Scenario.FULL_SHARD_AMID_PAUSES, 1, 0).figures;
         assertThat(figures.get("longest ms beside the night").longValue()).isLessThan(1500);
     }
+
+    /** The new leader grants nothing until it has heard what is held, for three seconds at most. Its line is longer. */
+    @Test
+    void norDoesItWaitForTheLineOfASlowNewLeader() {
+        var figures = Trials.play(Scenario.FULL_NEW_LEADER, 1, 0).figures;
+        assertThat(figures.get("longest ms beside the night").longValue()).isLessThan(3500);
+    }
 }

@@ -94,7 +94,7 @@ public final class Raft {
     }
 
     /** Ends the present term, as a missed heartbeat can at any time. */
-    void depose() {
+    public void depose() {
         Term term = current;
         current = null;
         electionAt = clock.now();
