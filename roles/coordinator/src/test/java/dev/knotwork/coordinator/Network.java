@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Endpoint;
+import dev.knotwork.protocol.FrameDraft;
 import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
@@ -40,6 +41,9 @@ final class Network {
 
     /** Hears every message that is sent, with the link that it is sent on. */
     BiConsumer<Link, Message> tap = (link, message) -> {};
+
+    /** The messages that have been sent in a hurry. */
+    final List<Message> hurried = new ArrayList<>();
 
     /** Messages that are sent together arrive as one frame, as a benchmark needs. */
     boolean framed;
@@ -221,6 +225,9 @@ final class Network {
         public void send(Message message, long patienceNanos) {
             if (!closed) {
                 tap.accept(this, message);
+                if (FrameDraft.isHurried(patienceNanos)) {
+                    hurried.add(message);
+                }
                 Wire.write(message, frame(patienceNanos));
             }
         }

@@ -38,8 +38,8 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     private final Shards shards;
     private final Predicate<Link> isLate;
     private final ValueCache cache;
-    private final ShardGates gates =
-            new ShardGates(merged -> sendUp(Objects.requireNonNull(merged.commit), 0), this::sendGated);
+    private final ShardGates gates = new ShardGates(
+            merged -> sendUp(Objects.requireNonNull(merged.commit), merged.patience(0)), this::sendGated);
     private final ReuseBySize reuse = new ReuseBySize();
     private long forwarded;
     private long unsavedBytes;
@@ -60,6 +60,11 @@ final class HubClaims extends Claims<HubClaims.Merged> {
 
         Merged(Key key) {
             super(key);
+        }
+
+        /** With which to tell its shard of it. */
+        long patience(long usual) {
+            return hurried ? Patience.AT_ONCE : usual;
         }
     }
 
@@ -102,9 +107,13 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if (leader == null) {
             return false;
         }
-        return kind == MessageBatch.CLAIM
+        boolean taken = kind == MessageBatch.CLAIM
                 ? claimAlone(worker, leader, batch, i)
                 : commitAlone(worker, leader, shard, batch, i);
+        if (taken && FrameDraft.isHurried(worker.patience())) {
+            lone.hurry(batch.high(i), batch.low(i));
+        }
+        return taken;
     }
 
     /** The short cut for a worker's claim of a small value that is cached. Returns whether it took the message. */
@@ -253,7 +262,9 @@ final class HubClaims extends Claims<HubClaims.Merged> {
             merged.told = Stance.NONE;
             merged.granted = false;
             if (merged.commit != null) {
-                sendUp(gates.admit(shardOf(merged.key()), merged) ? merged.commit : new Hold(merged.key()), 0);
+                sendUp(
+                        gates.admit(shardOf(merged.key()), merged) ? merged.commit : new Hold(merged.key()),
+                        merged.patience(0));
             } else {
                 settle(merged, 0);
             }
@@ -355,7 +366,7 @@ final class HubClaims extends Claims<HubClaims.Merged> {
         if (merged.commit != null) {
             return;
         }
-        long patience = merged.hurried ? Patience.AT_ONCE : usualPatience;
+        long patience = merged.patience(usualPatience);
         if (!merged.isVacant()) {
             if (!merged.granted && merged.told != Stance.HOLD) {
                 merged.told = Stance.HOLD;

@@ -304,6 +304,7 @@ public abstract class Claims<P extends Pending> {
         P pending = create(key);
         pending.add(waiter, state >= LoneClaims.COMMITTED ? Stance.COMMIT : Stance.CLAIM);
         pending.requests = 1;
+        pending.hurried = lone.isHurried(slot);
         pending.holder = state == LoneClaims.ASKED ? null : waiter;
         if (state >= LoneClaims.COMMITTED) {
             pending.commit = new Commit(key, lone.value(slot));

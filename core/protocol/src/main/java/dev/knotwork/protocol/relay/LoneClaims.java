@@ -43,7 +43,7 @@ public final class LoneClaims {
     private static final int HIGH = 0;
     private static final int LOW = 1;
 
-    /** The waiter's number in the upper half, then the value's length, then the state. It is 0 in an empty slot. */
+    /** The waiter's number in the upper half, then {@link #HURRIED}, the value's length and the state. It is 0 in an empty slot. */
     private static final int CLAIM = 2;
 
     /** Its {@link #mark} in the upper half, and the value's address in the lower. */
@@ -52,6 +52,7 @@ public final class LoneClaims {
     private static final int WORDS = 4;
     private static final int STATE_BITS = 3;
     private static final int STATE_MASK = (1 << STATE_BITS) - 1;
+    private static final long HURRIED = 1L << 31;
     private static final int LEAST_SLOTS = 256;
 
     /** A table that is at most a quarter full is seldom searched beyond what was prefetched. Larger ones save memory instead. */
@@ -135,6 +136,15 @@ public final class LoneClaims {
         words[slot + VALUE] = (long) mark << Integer.SIZE | values.add(shard, bytes, start, length);
     }
 
+    /** Notes what {@link Pending#hurried} does, for a key that is here. */
+    public void hurry(long high, long low) {
+        words[find(high, low) + CLAIM] |= HURRIED;
+    }
+
+    boolean isHurried(int slot) {
+        return (words[slot + CLAIM] & HURRIED) != 0;
+    }
+
     public int state(int slot) {
         return (int) words[slot + CLAIM] & STATE_MASK;
     }
@@ -148,7 +158,7 @@ public final class LoneClaims {
     }
 
     public int valueLength(int slot) {
-        return (int) words[slot + CLAIM] >>> STATE_BITS;
+        return (int) (words[slot + CLAIM] & ~HURRIED) >>> STATE_BITS;
     }
 
     /** What the answer to the waiter's last message needs: that message's number in its section, or else its value's checksum. */

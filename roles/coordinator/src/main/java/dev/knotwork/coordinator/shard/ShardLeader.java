@@ -185,7 +185,10 @@ final class ShardLeader extends Claims<Pending> implements Endpoint {
     }
 
     private boolean grantAlone(Link from, long high, long low, int mark) {
-        boolean hurried = hearing.isOver() && !(from instanceof RemoteWorker) && FrameDraft.isHurried(from.patience());
+        boolean hurried = !(from instanceof RemoteWorker) && FrameDraft.isHurried(from.patience());
+        if (hurried && !hearing.isOver()) {
+            return false; // It must not join the unanswered ones, which are let out slowly and in order.
+        }
         boolean now = hurried || (mayGrant() && unanswered.letsPass());
         if (counts.has(high, low)
                 || (!now && !mayGrant() && ungranted.size() < MOST_TOLD_TO_WAIT && !(from instanceof RemoteWorker))
