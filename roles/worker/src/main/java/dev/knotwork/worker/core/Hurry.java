@@ -21,7 +21,10 @@ final class Hurry {
     /** What a run that sends much has beside a busy one. With none it would have that one's frames sent at once too. */
     private static final long LEAST_BESIDE_NANOS = 500_000;
 
-    /** A run is large while it keeps up a quarter of that rate for seconds, and has lately had this many calls under way for each slot. */
+    /**
+     * A run becomes large by keeping up a quarter of that rate for seconds, and stays so while it has lately had this many calls
+     * under way for each slot. One that a slow shard holds back sends little too, and must not then pass the line.
+     */
     private static final int LARGE_CALLS = 64;
 
     private static final long LATELY_NANOS = 200_000_000;
@@ -40,6 +43,7 @@ final class Hurry {
     private final Outbox outbox;
     private final int slots;
     private final Allowance lasting;
+    private boolean isLarge;
     private long largeUntil;
     private final Allowance own;
     private final Series series = new Series();
@@ -63,7 +67,8 @@ final class Hurry {
 
     /** Comes in each turn, with how many calls await a server's answer. Returns the least patience that the run should have. */
     long leastPatience(int underWay) {
-        if (underWay > LARGE_CALLS * slots && !lasting.hasRoom(outbox.now)) {
+        isLarge = underWay > LARGE_CALLS * slots && (isLarge || !lasting.hasRoom(outbox.now));
+        if (isLarge) {
             largeUntil = outbox.now + LATELY_NANOS;
         }
         return isKeptPatient() ? Math.clamp(outbox.roundTrip / PARTS_OF_TRIP, LEAST_LARGE_NANOS, MOST_LARGE_NANOS) : 0;

@@ -47,6 +47,18 @@ class HurryTest {
     }
 
     @Test
+    void aLargeRunStaysSoWhileItsCallsWaitForAShardAndItCanSendNothing() {
+        hurriedOf(hurry, 20_000);
+        for (int second = 0; second < 10; second++) {
+            assertThat(hurry.leastPatience(50_000)).isPositive();
+            assertThat(hurriedOf(hurry, 10)).isZero();
+            outbox.now += 1000 * MILLI;
+        }
+        hurry.leastPatience(2);
+        assertThat(hurriedOf(hurry, 2)).isEqualTo(2);
+    }
+
+    @Test
     void aRunThatSendsAsMuchIsLargeOnlyWithOver64CallsUnderWayForEachSlot() {
         for (int burst = 0; burst < 200; burst++) {
             outbox.now += 100 * MILLI;
