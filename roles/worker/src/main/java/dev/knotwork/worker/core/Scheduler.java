@@ -50,6 +50,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private final Map<String, Allowance> allowances = new HashMap<>();
     private final List<WorkerRun> busy = new ArrayList<>();
     private long reportAt;
+
+    /** When the {@linkplain StealClient#isResting resting} runs next have a turn. */
+    private long roundAt;
+
     private @Nullable Drain drain;
     private boolean left;
 
@@ -329,6 +333,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private void ifOpen(long run, Consumer<StealClient> action) {
         StealClient trader = runs.get(run);
         if (trader != null) {
+            trader.wake();
             action.accept(trader);
         }
     }
@@ -345,6 +350,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
             }
             trader.run.deal.hasBacklog = each.backlog();
             trader.run.reviewDeal();
+            trader.wake();
             trader.run.hasEnded = each.ended();
             trader.run.lane.drawOn(each.share());
             trader.run.budget.user = users.computeIfAbsent(each.share().user(), _ -> new WorkerBudget.User());
@@ -363,6 +369,7 @@ public final class Scheduler implements Endpoint, AttemptHost {
         boolean plenty = false;
         for (StealClient trader : runs.values()) {
             if (!trader.run.isEmpty()) {
+                trader.wake();
                 busy.add(trader.run);
                 trader.run.beginTurn();
                 plenty |= trader.run.plenty || trader.run.hurry.isKeptPatient();
@@ -390,11 +397,13 @@ public final class Scheduler implements Endpoint, AttemptHost {
             audit.check(runs.values().stream().map(client -> client.run).toList(), calls, budget, now);
         }
         long pause = reportAt - now;
+        boolean isRound = now >= roundAt || drain != null;
+        roundAt = isRound ? now + StealClient.IDLE_NEWS_NANOS : roundAt;
         for (StealClient trader : runs.values()) {
             if (drain != null) {
                 trader.withdraw();
             }
-            pause = Math.min(pause, advance(trader));
+            pause = Math.min(pause, isRound || !trader.isResting() ? advance(trader) : roundAt - now);
         }
         stalls.takeOverForAlone();
         engine.dispatch();

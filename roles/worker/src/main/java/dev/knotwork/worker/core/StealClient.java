@@ -12,6 +12,8 @@ final class StealClient {
     /** While a run has nothing here, that news is only of other runs' work. It then comes ever more seldom, up to this. */
     private static final long RAREST_IDLE_NEWS_NANOS = 1_280_000_000;
 
+    private static final long REST_NANOS = 100_000_000;
+
     private static final int MOST_WANTED = 4096;
 
     /** How long a batch of tasks is taken as a sign that as many again are to be had. */
@@ -39,6 +41,7 @@ final class StealClient {
     private int toldSpare;
     private boolean toldIdle;
     private long toldAt;
+    private long restsFrom;
     private long idleNewsNanos = IDLE_NEWS_NANOS;
 
     /** The last thief got nothing, so lambdas that have not been run may make no calls at all. */
@@ -62,8 +65,19 @@ final class StealClient {
 
     /** The hub believes nothing yet, whatever was said while there was no link. */
     void forgetTold() {
+        wake();
         toldWant = 0;
         toldSpare = 0;
+    }
+
+    /** The run has work here, or some news of it has come. */
+    void wake() {
+        restsFrom = outbox.now + REST_NANOS;
+    }
+
+    /** Whether it has had neither for a while. Every open run is open on every worker, so most need not have every turn. */
+    boolean isResting() {
+        return outbox.now >= restsFrom;
     }
 
     void take(List<Task> tasks) {
