@@ -1,0 +1,69 @@
+# Where a small call waits
+
+## The problem
+
+Sixty analysts each make a call a second that is twelve levels deep, and the goal is a p99 of 250 ms beside the night. Beside the whole night at fac5c5c8 the median was 0.8 to 1.0 s and the p99 3 to 7 s, and on the idle cluster they were 250 and 570 ms.
+[An earlier count](the-slowest-coordinator.md) left 100 of 190 ms a level unexplained. It had divided a call's time by twelve, and so had charged the levels for all that is not a level.
+
+## The tracer
+
+`set-aside/tracer.patch` applies to fac5c5c8, and is not in the product. With `KNOTWORK_TRACE` naming a folder, each process stamps one hurried key in 16, every single top-level call and one log entry in 8, at each queue and each change of thread.
+`bin/trace-table` joins the stamps. It sets two processes' clocks by the quickest trip each way, which we tried with 30 ms of skew on one machine.
+
+The tables are from one run on a seventh of the night's cluster: 10 coordinators and 4 hubs of 4 cores, and 14 workers of 8. The night ran for 79 s at 2.5 million results a second. The host took half of one coordinator's cores, and a quarter of two others'.
+
+| A whole call, in ms | Idle: mean | Beside the night: mean | Median | p99 |
+| --- | --- | --- | --- | --- |
+| The client renews its lease of the salts, at the control leader | 5 | **266** | 147 | 2,378 |
+| The call waits for the control leader's thread, and for the end of its turn | 1 | **119** | 16 | About 800 |
+| The levels, on the worker | 239 | 888 | 843 | 2,081 |
+| The answer waits for the control leader's socket, thread and turn | 2 | **220** | 105 | About 1,600 |
+| The other seven crossings | 11 | 38 | | |
+| **All** | **258** | **1,531** | **1,431** | **3,924** |
+
+| One level, in ms | Idle: mean | Beside the night: mean | Median | p99 |
+| --- | --- | --- | --- | --- |
+| The log: from an entry's leaving to its being applied | 6.8 | **22.2** | 13.0 | 133 |
+| Waiting for an entry to leave | 1.5 | 4.9 | 0.1 | 66 |
+| Six wires that end at a server | 5.7 | 11.2 | 1.1 each | 10 to 24 each |
+| Two wires that end at the worker, with its pauses and its turn | 2.1 | 7.2 | 1.6 each | 24, 45 |
+| Between a trunk's thread and a shard's, four times, with the shard's turn | 0.6 | 5.3 | 0.2 each | 15 to 30 each |
+| The worker's scheduler and slots | 0.9 | 4.3 | | |
+| The hub's threads, four times | 0.6 | 2.6 | | |
+| A new leader's grace, and its line | 0 | 2.7 | 0 | |
+| **All** | **18.5** | **61.3** | **44.4** | **310** |
+
+The limit of a level is three round trips of 1.6 ms and two syncs of 0.4, or 5.6 ms. The two trips to the hub and back make it 8.8. **No patience, round or budget of frames shows in either table,** and nor does stealing, loading a program or waiting for a slot.
+Every sampled key was hurried all the way. What a level loses, it loses in the tails of some twenty steps, on machines that wait for their hosts.
+
+## What was changed
+
+| Cause | Evidence | Change | Gain by itself |
+| --- | --- | --- | --- |
+| [The control leader searched all stalled waits](bugs/search-for-cycles-stops-control.md) four times a second. | It stood still for 100 to 530 ms, on a grid of 250 ms. That is 600 of the 1,531 ms. | It searches from the fresh waits, and a slice of the rest. | With 3,000 new waits a second, the longest turn fell from 79 to 1 ms, and the CPU from 226 to 18 ms a second. With 8,000 they fell from 299 to 4, and from 300 to 86. That is the class alone, on one machine. |
+| [`Repeated` was a fence](bugs/small-calls-behind-a-new-leader.md) in the lane to a new leader. | Waits of 8 to 15 s in the whole night, after moves to a slow machine | It waits in line, and is passed. | In `full-new-leader` the longest small call fell from over 7 s to 1 or 2 s. |
+| A key lost its hurry when it was repeated to a new leader, which then put it among the claims that it lets out slowly. | Reading the code | A lone claim keeps a bit for it, and a leader in its grace keeps such claims apart. | None in the simulator, whose leaders have too few claims to put off. `HurryScenarioTest` shows it with 40,000. |
+| A night that a shard held back sent so little that it passed for a small run after a second. | In a stall of 9 s a worker sent up to 1,400 packets a second, in waves 2 s apart, against 470 at full speed. Its hub sent 7,000. We infer the cause. | A large run stays so while it has many calls under way. | Not measured. The simulator's night never fell that silent. |
+| Every open run had a part in every turn of every worker. | 5% of a scheduler in the whole night's profile, and a quarter of one that has only the analysts | A run that has had nothing on a worker for 100 ms gets a turn each 10 ms. | Not timed by itself. Those shares are its limit. |
+
+A slice finds every cycle, because one that is new has a new wait. Our first version also broke it there, but `RunScenarioTest` showed that it was then broken at another edge than where it had been entered. So a slice only looks, and a cycle sets off the whole search as before. A graph of up to 1,024 calls is always searched whole.
+
+## Wrong guesses, and what was not built
+
+| Idea | Verdict |
+| --- | --- |
+| All analysts gather on the worker whose hub answers first. | In the simulator, with one hub nearer by half a millisecond, 76% of the calls ran on one worker of 24. `set-aside/homes.patch` makes that 7%. But no call was quicker for it, and in the traced run the busiest of 14 workers had 17%. Not kept. |
+| Small calls wait for a slot. | They did on one machine, for up to 0.9 s, where 30 analysts shared two slots with a night of weight 240. That is their share. On workers of eight slots the p99 was 0.6 ms. |
+| Each user loads a copy of the program. | A bundle has one copy on a worker, whoever runs it. |
+| Direct links from workers to leaders | They would save four wires and the hub's threads, which is 4.5 ms of an idle level and 11 of a loaded one. But a worker would hold keys through two paths, and need a hub's rights at every coordinator. We judged a fifth not worth that in a round for bugs. |
+| Renewing the lease of the salts ahead of a call | It saves 5 ms once the control leader keeps up, and an idle client would ask for ever. |
+| Claiming a chain's next key together with its last | The next key is known only once the body has run, and a body may not run before its grant. |
+
+## What stands in the way
+
+**The goal is missed, and this path cannot meet it on these machines.** Twelve levels take a median of 250 ms on the idle cluster, and their limit through a hub is about 120.
+Beside the night a level takes 61 ms, so the levels alone have a median of 840 and a p99 of 2,100 ms.
+
+- The log is 27 ms of a level. An entry waits for all three holders, and one starved machine is a holder in three groups of five. Its writes took 40 ms where its peers' took 3, and those groups' entries 44 ms where the others' took 12.
+- A lead that moves for load grants nothing for 0.3 to 1 s, and for up to 3 s if its machine is slow. The whole night had about one such move in two seconds, and a call meets a fifth of its shards.
+- Workers paused for a median of 113 ms, about once in four seconds. The p99 of a call cannot be under that plus its median.
