@@ -41,7 +41,7 @@ Every sampled key was hurried all the way. What a level loses, it loses in the t
 | Cause | Evidence | Change | Gain by itself |
 | --- | --- | --- | --- |
 | [The control leader searched all stalled waits](bugs/search-for-cycles-stops-control.md) four times a second. | It stood still for 100 to 530 ms, on a grid of 250 ms. That is 600 of the 1,531 ms. | It searches from the fresh waits, and a slice of the rest. | With 3,000 new waits a second, the longest turn fell from 79 to 1 ms, and the CPU from 226 to 18 ms a second. With 8,000 they fell from 299 to 4, and from 300 to 86. That is the class alone, on one machine. |
-| [`Repeated` was a fence](bugs/small-calls-behind-a-new-leader.md) in the lane to a new leader. | Waits of 8 to 15 s in the whole night, after moves to a slow machine | It waits in line, and is passed. | In `full-new-leader` the longest small call fell from over 7 s to 1 or 2 s. |
+| [`Repeated` was a fence](bugs/small-calls-behind-a-new-leader.md) in the lane to a new leader. | Waits of 8 to 15 s in the whole night, after moves to a slow machine | It waits in line, and is passed. | In `full-new-leader` the longest small call fell from 8.6 s or more to 1.0 to 1.2 s, in three seeds with this change alone taken out. |
 | A key lost its hurry when it was repeated to a new leader, which then put it among the claims that it lets out slowly. | Reading the code | A lone claim keeps a bit for it, and a leader in its grace keeps such claims apart. | None in the simulator, whose leaders have too few claims to put off. `HurryScenarioTest` shows it with 40,000. |
 | A night that a shard held back sent so little that it passed for a small run after a second. | In a stall of 9 s a worker sent up to 1,400 packets a second, in waves 2 s apart, against 470 at full speed. Its hub sent 7,000. We infer the cause. | A large run stays so while it has many calls under way. | Not measured. The simulator's night never fell that silent. |
 | Every open run had a part in every turn of every worker. | 5% of a scheduler in the whole night's profile, and a quarter of one that has only the analysts | A run that has had nothing on a worker for 100 ms gets a turn each 10 ms. | Not timed by itself. Those shares are its limit. |
