@@ -65,6 +65,23 @@ public final class KeyCache<E extends Keyed> {
         return null;
     }
 
+    /** False if {@link #get} would give null. It reads only the tags, for a caller who expects a miss. */
+    public boolean mayHave(Key key) {
+        int first = firstPlace(key.low());
+        byte tag = tag(key.low());
+        for (int place = first; place < first + WAYS; place++) {
+            if (tags[place] == tag) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Reads what {@link #mayHave} will, and returns any number made from that. */
+    public long prefetchTags(long low) {
+        return tags[firstPlace(low)];
+    }
+
     @SuppressWarnings("unchecked") // Only entries are stored at even indexes.
     private @Nullable E asEntry(@Nullable Object stored) {
         return (E) stored;

@@ -13,6 +13,10 @@ public final class LoneCounter {
         return padded[MIDDLE];
     }
 
+    public void set(long count) {
+        padded[MIDDLE] = count;
+    }
+
     /** Returns the new count. */
     public long add(long amount) {
         padded[MIDDLE] += amount;

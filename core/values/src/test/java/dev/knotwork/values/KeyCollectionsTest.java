@@ -80,7 +80,8 @@ class KeyCollectionsTest {
             cache.put(new Item(keys.get(count - 1), 1));
 
             assertThat(keys.stream().filter(key -> cache.get(key) != null))
-                    .isEqualTo(keys.subList(Math.max(0, count - 4), count));
+                    .isEqualTo(keys.subList(Math.max(0, count - 4), count))
+                    .isEqualTo(keys.stream().filter(cache::mayHave).toList());
         }
     }
 }

@@ -232,6 +232,16 @@ final class Function implements Callee {
     }
 
     @Override
+    public boolean hasSince(Key key) {
+        return worthCaching && cache.mayHave(key) && recall(key) != null;
+    }
+
+    @Override
+    public long prefetchToOpen(long low) {
+        return worthCaching ? cache.prefetchTags(low) : 0;
+    }
+
+    @Override
     public @Nullable Key keyInstead(Outcome outcome) {
         byte[] stamp = outcome.stamp;
         Key instead = stamp == null ? null : dispatcher.machine().stamps().keyInstead(outcome.key(), stamp);

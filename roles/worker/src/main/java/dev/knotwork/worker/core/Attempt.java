@@ -54,6 +54,7 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
     private final long keyLow;
     private final byte[] arguments;
     private final boolean isAhead;
+    private final ResultRoom resultRoom;
 
     /** It descends from a top-level call on this worker, by calls that were reached and not only foreseen. */
     boolean certain;
@@ -135,7 +136,13 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
     Lineage lineage;
 
     Attempt(WorkerRun run, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
+        this(run, run.budget.resultRoom, depth, bytes, call, task);
+    }
+
+    private Attempt(
+            WorkerRun run, ResultRoom resultRoom, int depth, int bytes, @Nullable Call call, @Nullable Task task) {
         super(run);
+        this.resultRoom = resultRoom;
         this.bytes = bytes;
         this.depth = depth;
         this.call = call;
@@ -157,6 +164,7 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
         this.row = row;
         this.callee = callee;
         this.arguments = arguments;
+        resultRoom = grants.resultRoom;
         bytes = grants.bodyBytes;
         timesSetAside = grants.timesSetAside;
         depth = flags & Rows.DEPTH_BITS;
@@ -171,7 +179,7 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
     /** For a {@link ChildAttempt}, which overrides all that would read its run. */
     @SuppressWarnings("NullAway")
     Attempt(Task task) {
-        this(null, task.depth(), 0, null, task);
+        this(null, null, task.depth(), 0, null, task);
     }
 
     /** Its call, which is expanded if it is a row. It is null for a task, and for a row that has ended as one. */
@@ -330,13 +338,13 @@ public sealed class Attempt extends OpenCalls permits ChildAttempt {
      * while too many results are unsaved.
      */
     public boolean mayHold(long bytes) {
-        boolean waitsForSaves = task == null && !run.budget.hasRoomForResults() && rank() > Task.RUNNING;
+        boolean waitsForSaves = task == null && !resultRoom.isLeft() && rank() > Task.RUNNING;
         return forced || closed || (!waitsForSaves && (bytes == 0 || run.lane.admissible(bytes, nested) > 0));
     }
 
     /** Its body has ended in an outcome of so many bytes. Any thread may call it. */
     public void madeResult(int bytes) {
-        run.budget.resultMade(bytes);
+        resultRoom.take(bytes);
     }
 
     /** How many more of its lambdas may begin that hold so many bytes each while they wait. Any thread may ask. */

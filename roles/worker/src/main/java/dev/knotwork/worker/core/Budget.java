@@ -1,7 +1,5 @@
 package dev.knotwork.worker.core;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
  * One run's part of the {@link WorkerBudget}, which every start passes. It says how many more calls may begin.
  *
@@ -45,6 +43,7 @@ final class Budget {
     private static final long OWN_RESULT_BYTES = 1 << 20;
 
     final Backlog backlog = new Backlog();
+    final ResultRoom resultRoom = new ResultRoom(OWN_RESULT_BYTES);
     WorkerBudget.User user = new WorkerBudget.User();
 
     /** The memory of a body that waits, as last measured. */
@@ -61,9 +60,6 @@ final class Budget {
     private long untakenBytes;
 
     private int largestUntaken;
-
-    /** How many more bytes of results its bodies may make. They take from it, since the next turn could be far too late. */
-    private final AtomicLong resultRoom = new AtomicLong(OWN_RESULT_BYTES);
 
     /** What it has added to the total's figures of these names in this turn. */
     private long calls;
@@ -93,9 +89,7 @@ final class Budget {
         windows = 0;
         long room = Math.max(total.limit / PARTS_FOR_RESULTS - total.unsavedBytes, OWN_RESULT_BYTES - unsavedBytes)
                 - untakenBytes;
-        if (room != resultRoom.get()) {
-            resultRoom.set(room);
-        }
+        resultRoom.set(room);
     }
 
     /** A result begins or ends its way to disk. */
@@ -111,18 +105,11 @@ final class Budget {
     void valueCame(int bytes) {
         untakenBytes += bytes;
         largestUntaken = Math.max(largestUntaken, bytes);
-        resultMade(bytes);
-    }
-
-    /** This and the next are for any thread. */
-    void resultMade(int bytes) {
-        if (bytes >= MapItems.LEAST_KEPT_BYTES) {
-            resultRoom.addAndGet(-bytes);
-        }
+        resultRoom.take(bytes);
     }
 
     boolean hasRoomForResults() {
-        return resultRoom.get() > 0;
+        return resultRoom.isLeft();
     }
 
     /** Tells the other runs what this one has under way, given how many of its steps are ready or about to be. */
@@ -143,7 +130,7 @@ final class Budget {
     long mostSteps(WorkerRun run) {
         long mostCalls = Math.max((long) (share * total.mostCalls), total.mostCalls - (total.calls - calls));
         long steps = Math.min(mostCalls - unsaved(run), partOf(run.window.size));
-        long room = resultRoom.get();
+        long room = resultRoom.bytes();
         long forResults = room <= 0 ? 0 : run.window.stepsForValues(room);
         return Math.min(Math.max(steps, total.ownCalls - run.committing), forResults);
     }

@@ -39,7 +39,9 @@ final class CallPrefetcher {
         }
         for (Object each : requests) {
             if (each instanceof Request request) {
-                sum += table.prefetch(request.key) + rows.prefetch(request.key) + request.callee.prefetch(request.key);
+                sum += table.prefetch(request.key)
+                        + rows.prefetch(request.key)
+                        + request.callee.prefetchToOpen(request.key.low());
             }
         }
         for (Object each : requests) {

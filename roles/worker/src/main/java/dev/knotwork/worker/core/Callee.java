@@ -54,6 +54,16 @@ public interface Callee {
     @Nullable
     Outcome recall(Key key);
 
+    /** Whether {@link #recall} would give an outcome, for a key that it has lately been found to lack. */
+    default boolean hasSince(Key key) {
+        return recall(key) != null;
+    }
+
+    /** Reads what that will need for a key with this low half, and returns any number made from that. */
+    default long prefetchToOpen(long low) {
+        return 0;
+    }
+
     default boolean acceptsFirstAnswer() {
         return false;
     }
@@ -73,7 +83,7 @@ public interface Callee {
         return false;
     }
 
-    /** Reads what remembering or recalling a key will need, and returns any number made from that. */
+    /** Reads what remembering a key will need, and returns any number made from that. */
     default long prefetch(Key key) {
         return 0;
     }

@@ -18,6 +18,7 @@ public final class Grants {
             AtomicReferenceFieldUpdater.newUpdater(Grants.class, Attempt[].class, "attempts");
 
     final WorkerRun run;
+    final ResultRoom resultRoom;
     final int bodyBytes;
     final int timesSetAside;
 
@@ -33,6 +34,7 @@ public final class Grants {
     Grants(WorkerRun run, int timesSetAside) {
         this.run = run;
         this.timesSetAside = timesSetAside;
+        resultRoom = run.budget.resultRoom;
         bodyBytes = run.budget.bodyBytes;
         int capacity = Math.clamp(run.lane.rowsAtOnce(), 1, MOST);
         numbers = new long[STRIDE * capacity];

@@ -140,7 +140,7 @@ final class RowCalls {
             sum += table.prefetch(rows.low(row)) + calls.prefetch(rows.low(row));
         }
         for (int row = from; row < Math.min(rows.end, from + LOOK_AHEAD); row++) {
-            sum += rows.callee(row).prefetch(rows.key(row)) + rows.prefetchToOpen(rows.item(row));
+            sum += rows.callee(row).prefetchToOpen(rows.low(row)) + rows.prefetchToOpen(rows.item(row));
         }
         Prefetch.keep(sum);
     }
@@ -155,7 +155,7 @@ final class RowCalls {
     }
 
     private boolean isKnownAsObject(Callee callee, Key key) {
-        return calls.get(key) != null || callee.recall(key) != null;
+        return calls.get(key) != null || callee.hasSince(key);
     }
 
     private void claim(Rows rows, int row) {

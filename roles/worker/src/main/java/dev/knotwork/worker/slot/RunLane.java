@@ -40,6 +40,8 @@ public final class RunLane implements Lane, UserShares.Member {
     /** Slots hand over the answers while this many steps may wait behind each other. */
     private static final int STEPS_FOR_ANSWERS = 8;
 
+    private static final int MIDDLE = 16;
+
     private static final int RUNNING = 0;
     private static final int STEPS = 1;
     private static final int NANOS = 2;
@@ -80,8 +82,8 @@ public final class RunLane implements Lane, UserShares.Member {
     private final BodyQueue others = new BodyQueue();
     private final Queue<Answers> answers = newQueue();
 
-    /** Those that are not queued yet. Only the scheduler's thread uses this. */
-    private @Nullable Answers gathered;
+    /** In the middle, on a cache line of their own, those that are not queued yet. Only the scheduler's thread uses this. */
+    private final @Nullable Answers[] gathered = new Answers[2 * MIDDLE];
 
     private final SlotCounters counters;
     private final UserShares.Stake stake = new UserShares.Stake();
@@ -160,19 +162,21 @@ public final class RunLane implements Lane, UserShares.Member {
         if (stepsToWakeFor < STEPS_FOR_ANSWERS || closed) {
             return false;
         }
-        if (gathered == null) {
-            gathered = new Answers();
+        Answers open = gathered[MIDDLE];
+        if (open == null) {
+            gathered[MIDDLE] = open = new Answers();
         }
-        if (gathered.add(request, outcome)) {
+        if (open.add(request, outcome)) {
             queueAnswers();
         }
         return true;
     }
 
     private void queueAnswers() {
-        if (gathered != null) {
-            queue(answers, gathered);
-            gathered = null;
+        Answers open = gathered[MIDDLE];
+        if (open != null) {
+            queue(answers, open);
+            gathered[MIDDLE] = null;
         }
     }
 
@@ -538,7 +542,11 @@ public final class RunLane implements Lane, UserShares.Member {
             plenty = much;
         }
         queueAnswers();
-        stepsToWakeFor = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
+        int steps = Math.clamp(patience / PATIENCE_SHARES / stepNanos, 1, Integer.MAX_VALUE);
+        // Each write takes this object's other fields out of the slots' caches, so a small change is left out.
+        if (Math.abs(steps - stepsToWakeFor) > steps / (2 * STEPS_FOR_ANSWERS)) {
+            stepsToWakeFor = steps;
+        }
         // Work comes in bursts, so steps that are short beside the patience go together however few are ready just now.
         int share = Math.max(ready, stepsToWakeFor) / 2 / slots.count();
         int now = Math.clamp(Math.min(stepsToWakeFor, share), 1, SlotBatch.MOST_STEPS);

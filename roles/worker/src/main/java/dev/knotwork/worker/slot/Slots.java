@@ -1,6 +1,7 @@
 package dev.knotwork.worker.slot;
 
 import com.sun.management.ThreadMXBean;
+import dev.knotwork.values.LoneCounter;
 import dev.knotwork.values.Pinned;
 import dev.knotwork.values.PinnedMap;
 import dev.knotwork.worker.core.Attempt;
@@ -84,10 +85,12 @@ public final class Slots {
     private volatile int used;
 
     /** How many slots the watchdog last found in short steps. */
-    private int moving;
+    private final LoneCounter lastMoving = new LoneCounter();
+
+    /** How many steps the scheduler has queued in this turn. */
+    private final LoneCounter queuedInTurn = new LoneCounter();
 
     private @Nullable Thread schedulerThread;
-    private boolean queuedInTurn;
     private long sharesSeenAt = System.nanoTime();
 
     /** Is told whose code each slot runs, in case that ends the JVM. */
@@ -259,7 +262,7 @@ public final class Slots {
         if (now - watchedAt >= WATCH_TICK_NANOS) {
             watchedAt = now;
         }
-        moving = 0;
+        int moving = 0;
         for (int i = 0; i < used; i++) {
             Slot slot = slots[i];
             long inStep = slot.nanosInStep(now);
@@ -270,6 +273,7 @@ public final class Slots {
                 moving++;
             }
         }
+        lastMoving.set(moving);
         if (moving == 0 && idle.get() == 0) {
             // No slot will come for them soon, and one may be carrying the very thread that waits.
             for (RunLane lane : lanes) {
@@ -336,7 +340,9 @@ public final class Slots {
 
     /** The scheduler calls this first in each turn. */
     public void beginTurn() {
-        schedulerThread = Thread.currentThread();
+        if (schedulerThread != Thread.currentThread()) {
+            schedulerThread = Thread.currentThread();
+        }
     }
 
     /** A strand was queued. A slot woken at once would drain the queue and sleep again for each strand of a turn. */
@@ -346,9 +352,8 @@ public final class Slots {
             if (asleep == 0 || lane.outgrows(regular - asleep)) {
                 wakeOne();
             }
-        } else if (!queuedInTurn) {
-            // Each write takes this object's other fields out of the slots' caches.
-            queuedInTurn = true;
+        } else {
+            queuedInTurn.add(1);
         }
     }
 
@@ -359,18 +364,18 @@ public final class Slots {
         if (idle.get() > 0) {
             int wanted = 0;
             for (RunLane lane : lanes) {
-                wanted += lane.slotsWanted(moving);
+                wanted += lane.slotsWanted((int) lastMoving.get());
             }
             while (wanted > 0 && wakeOne()) {
                 wanted--;
             }
-        } else if (queuedInTurn) {
+        } else if (queuedInTurn.get() > 0) {
             // A reserve has declined what was queued before, and would again.
             if (!wakeOne() && users.isShared() && users.chooseBrief(lanes) != null) {
                 wakeAnyReserve();
             }
         }
-        queuedInTurn = false;
+        queuedInTurn.set(0);
     }
 
     /** Wakes one more slot, if it and those that are awake all have enough to be worth waking for. */

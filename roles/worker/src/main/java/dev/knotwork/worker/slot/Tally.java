@@ -40,12 +40,13 @@ public final class Tally {
 
     public final LoneCounter unanswered = new LoneCounter();
 
-    private long claimNanos = UNKNOWN_NANOS;
-    private long estimateUntil;
+    private final LoneCounter claimNanos = new LoneCounter();
+    private final LoneCounter estimateUntil = new LoneCounter();
 
     Tally(RunFigures run, int slots) {
         this.run = run;
         counters = new SlotCounters(slots + 1);
+        claimNanos.set(UNKNOWN_NANOS);
     }
 
     public void add(int slot, Figure figure, long amount) {
@@ -69,13 +70,13 @@ public final class Tally {
 
     /** The slots' counters are dear to read, so the figure is kept for a moment. */
     public long claimNanos(long now) {
-        if (now >= estimateUntil) {
-            estimateUntil = now + ESTIMATE_NANOS;
+        if (now >= estimateUntil.get()) {
+            estimateUntil.set(now + ESTIMATE_NANOS);
             long begun = Math.max(1, total(Figure.EXECUTIONS));
             long nanos = total(Figure.RESULT_BYTES) > 0 ? total(Figure.NANOS) : begun * UNKNOWN_NANOS;
-            claimNanos = nanos / (begun + duplicates.get());
+            claimNanos.set(nanos / (begun + duplicates.get()));
         }
-        return claimNanos;
+        return claimNanos.get();
     }
 
     Usage usage(long runId, String function, long series) {
