@@ -141,9 +141,11 @@ final class Dialer implements SocketEvents {
         }
         try {
             SocketChannel socket = Sockets.newSocket();
-            // A hub is the only server that dials.
-            EventLoop apart =
-                    link.hello().role() == Hello.Role.HUB ? SocketThreads.forPeer(resolved.getAddress()) : null;
+            // A hub's loop and a worker's each bound the rate of their machine.
+            Hello.Role role = link.hello().role();
+            EventLoop apart = role == Hello.Role.HUB || role == Hello.Role.WORKER
+                    ? SocketThreads.forPeer(resolved.getAddress())
+                    : null;
             loop.register(socket, apart)
                     .addListener(registered -> loop.onThread(() -> {
                         if (registered.isSuccess()) {

@@ -26,6 +26,9 @@ final class Handoff extends ChannelInboundHandlerAdapter {
     /** Only the socket's thread uses it: the bytes passed on since the loop last caught up. */
     private int queuedBytes;
 
+    /** Bytes may have been lost, so no later ones are passed on. With a full heap the loop may never hear of the failure. */
+    private boolean hasFailed;
+
     Handoff(SocketLoop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
@@ -44,6 +47,10 @@ final class Handoff extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf pooled = (ByteBuf) message;
+        if (hasFailed) {
+            pooled.release();
+            return;
+        }
         if (loop.isOnThread()) {
             loop.awake();
             target().read(pooled);
@@ -64,6 +71,9 @@ final class Handoff extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        if (hasFailed) {
+            return; // The loop then finds the link silent.
+        }
         loop.onThread(() -> target().heard());
         if (queuedBytes >= MOST_QUEUED_BYTES) {
             queuedBytes = 0;
@@ -91,6 +101,7 @@ final class Handoff extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        hasFailed = true;
         loop.onThread(() -> target().failed(cause));
     }
 

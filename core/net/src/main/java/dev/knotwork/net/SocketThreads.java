@@ -9,8 +9,8 @@ import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's threads for the system calls and TLS of its links to other machines. A packet between machines costs tens of
- * microseconds, which would otherwise be most of the time of a hub's or a shard's one thread.
+ * A node's threads for the system calls and TLS of its links to other machines. A packet between machines costs tens of
+ * microseconds, which would otherwise be most of the time of a hub's or a shard's one thread, and an eighth of a worker's scheduler's.
  */
 final class SocketThreads {
     /**
@@ -28,7 +28,7 @@ final class SocketThreads {
 
     private SocketThreads() {}
 
-    /** The thread for a server's new socket to this peer, or null if its loop should serve it. */
+    /** The thread for a node's new socket to this peer, or null if its loop should serve it. */
     static synchronized @Nullable EventLoop forPeer(InetAddress peer) {
         int cores = Runtime.getRuntime().availableProcessors();
         int usual = peer.isLoopbackAddress() || cores < LEAST_CORES ? 0 : Math.min(cores / 2, MOST_THREADS);
