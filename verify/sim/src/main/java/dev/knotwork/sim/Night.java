@@ -54,10 +54,14 @@ final class Night implements Program {
         return ((long) kind << 58) | (scenario << 50) | (name & ((1L << 50) - 1));
     }
 
+    static long scenarioOf(long id) {
+        return (id >>> 50) & 255;
+    }
+
     @Override
     public Script script(long id) {
         int kind = (int) (id >>> 58);
-        long scenario = (id >>> 50) & 255;
+        long scenario = scenarioOf(id);
         SplittableRandom data = new SplittableRandom(id(kind, 0, id));
         long nanos = positionNanos * (new SplittableRandom(id).nextInt(128) == 0 ? 20 : 1);
         if (kind == CURVE) {

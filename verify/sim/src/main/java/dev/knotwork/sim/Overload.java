@@ -3,6 +3,9 @@ package dev.knotwork.sim;
 import static dev.knotwork.sim.net.Clock.MICROS;
 import static dev.knotwork.sim.net.Clock.MILLIS;
 import static dev.knotwork.sim.net.Clock.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
 
 import dev.knotwork.sim.cluster.Client;
 import dev.knotwork.sim.cluster.Faults;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /**
  * Several users rerun the night at once beside an analyst, while one shard cannot keep up, and a worker is killed. Then all cancel.
@@ -32,6 +36,22 @@ final class Overload {
     private static final long SLOW_BYTE_NANOS = 10 * MICROS;
 
     private Overload() {}
+
+    /** Ten equal users share workers whose slots mostly wait, since their round trips are as long as full servers make them. */
+    static void afar(Trial trial) {
+        Shape shape = new Shape(trial.workers(2), 1, 1, 150 * MILLIS, (10L << 30) / STANDS_FOR, 10_000, 1, 10);
+        World world = trial.start(shape, new Night(4 * MICROS));
+        world.workerMachines.forEach(machine -> machine.costs = WORKER);
+        for (int run = 0; run < 10; run++) {
+            world.submitPaced(Night.valuations(run, VALUATIONS));
+        }
+        world.clock.pass(WARM_NANOS + WATCHED_NANOS);
+        LongSummaryStatistics calls =
+                world.oracle.executed().boxed().collect(groupingBy(Night::scenarioOf, counting())).values().stream()
+                        .collect(summarizingLong(count -> count));
+        trial.note(
+                "the least served run's calls, in percent of the most served's", 100 * calls.getMin() / calls.getMax());
+    }
 
     static void play(Trial trial, int runs) {
         Shape shape = new Shape(trial.workers(4), 1, 1, 2 * MILLIS, (10L << 30) / STANDS_FOR, 10_000, 1, 10);

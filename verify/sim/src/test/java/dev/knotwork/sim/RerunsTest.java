@@ -19,4 +19,14 @@ class RerunsTest {
         assertThat(ten.get("longest turn of a worker, in ms").longValue()).isLessThan(100);
         assertThat(ten.get("an analyst's longest wait").doubleValue()).isLessThan(10);
     }
+
+    @Test
+    void equalUsersGetEqualSharesWhileTheSlotsWaitForTheServers() {
+        Trial trial = new Trial(Scenario.TEN_RERUNS, 1, 0, null);
+        Overload.afar(trial);
+        assertThat(trial.figures
+                        .get("the least served run's calls, in percent of the most served's")
+                        .longValue())
+                .isGreaterThan(80);
+    }
 }

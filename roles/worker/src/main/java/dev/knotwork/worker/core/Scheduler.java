@@ -15,6 +15,7 @@ import dev.knotwork.values.Key;
 import dev.knotwork.values.Prefetch;
 import dev.knotwork.values.call.Outcomes;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,10 @@ public final class Scheduler implements Endpoint, AttemptHost {
     private Map<Long, StealClient> runs = new LinkedHashMap<>();
     private final Map<String, Allowance> allowances = new HashMap<>();
     private final List<WorkerRun> busy = new ArrayList<>();
+
+    /** The open runs, by their {@linkplain WorkerBudget#fullness fullness} in the last turn. */
+    private final List<StealClient> inTurnOrder = new ArrayList<>();
+
     private long reportAt;
 
     /** When the {@linkplain StealClient#isResting resting} runs next have a turn. */
@@ -358,6 +363,8 @@ public final class Scheduler implements Endpoint, AttemptHost {
             trader.run.hurry.drawOn(allowances.computeIfAbsent(each.share().user(), _ -> Hurry.ofUser(engine.slots())));
             runs.put(each.run(), trader);
         }
+        inTurnOrder.clear();
+        inTurnOrder.addAll(runs.values());
         holdUps.runsAre(open);
         ended.values().forEach(trader -> trader.run.close());
     }
@@ -396,10 +403,11 @@ public final class Scheduler implements Endpoint, AttemptHost {
         if (audit.isDue(now) && calls.areFew()) {
             audit.check(runs.values().stream().map(client -> client.run).toList(), calls, budget, now);
         }
+        inTurnOrder.sort(Comparator.comparingDouble(trader -> WorkerBudget.fullness(trader.run)));
         long pause = reportAt - now;
         boolean isRound = now >= roundAt || drain != null;
         roundAt = isRound ? now + StealClient.IDLE_NEWS_NANOS : roundAt;
-        for (StealClient trader : runs.values()) {
+        for (StealClient trader : inTurnOrder) {
             if (drain != null) {
                 trader.withdraw();
             }

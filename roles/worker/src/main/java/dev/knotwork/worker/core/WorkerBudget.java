@@ -61,6 +61,15 @@ final class WorkerBudget {
         divide(List.of(), 0);
     }
 
+    /**
+     * How much a run has under way for its share. Runs start their work in this order, since the first takes all the room that
+     * the turn's answers have made beyond the shares. See journal/ten-runs.md.
+     */
+    static double fullness(WorkerRun run) {
+        User user = run.budget.user;
+        return (run.asking + run.committing + run.load.ready()) / user.weight * user.busyRuns;
+    }
+
     /** Comes in each turn before anything is started, with the runs that have work here. */
     void divide(List<WorkerRun> busy, long now) {
         credit = saved + (credit == 0 ? 0 : credit * Math.exp((creditedAt - now) / CREDIT_NANOS));
