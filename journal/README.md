@@ -79,6 +79,7 @@ Commit bd82d858 has the designs that these set aside, as patches under `journal/
 | --- | --- | --- |
 | [the-slowest-coordinator](the-slowest-coordinator.md) | Bulk goes in rounds, leads move by load, and a paused worker no longer puts small calls in line. | Yes |
 | [a-cliff-at-the-log](a-cliff-at-the-log.md) | Entries under way are limited by bytes, and a lead moves sooner and does not come straight back. | Yes |
+| [the-cut](the-cut.md) | What a cut and its heal cost step by step. Caches and dealt calls outlast a leader, and leads return late. | Yes |
 | [a-storm-of-leaders](a-storm-of-leaders.md) | A hub takes up its new leaders together, and its own delays move no lead. | Yes |
 | [the-clients-consumer](the-clients-consumer.md), [workers-pauses](workers-pauses.md) | Properties are compared by their table's nodes, and fresh pages are touched ahead of a collection. | Yes |
 | [forks-as-rows](forks-as-rows.md), [one-machine-after-sharing](one-machine-after-sharing.md) | A busy body's forks go together. An empty call is no cheaper. | Yes |

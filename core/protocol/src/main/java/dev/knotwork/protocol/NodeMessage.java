@@ -66,8 +66,24 @@ public sealed interface NodeMessage extends Message {
      *
      * @param epoch the last census that succeeded, or that the shard has been fenced for
      * @param latestEpoch the last census that began, or that the shard has retired for
+     * @param retiredBefore a shard's results from before this time count as absent
      */
-    record Leading(long term, long epoch, long latestEpoch) implements NodeMessage {}
+    record Leading(
+            long term,
+            long epoch,
+            long latestEpoch,
+            @Since(2) long retiredBefore) implements NodeMessage {
+        public Leading(long term, long epoch, long latestEpoch) {
+            this(term, epoch, latestEpoch, 0);
+        }
+
+        /** Whether this is a later term with nothing retired since. The high half of a term rises when its group has lost data. */
+        public boolean follows(Leading earlier) {
+            return term > earlier.term
+                    && term >>> Integer.SIZE == earlier.term >>> Integer.SIZE
+                    && equals(new Leading(term, earlier.epoch, earlier.latestEpoch, earlier.retiredBefore));
+        }
+    }
 
     /**
      * The number of a {@link Census}. Down, first on a hub's link to a worker or a client: the last that the hub joined.
@@ -381,8 +397,16 @@ public sealed interface NodeMessage extends Message {
     /** From a hub to every leader, and on from the control leader to every hub and worker: some node has been lost to silence. */
     record Alarm() implements NodeMessage {}
 
-    /** Up, to the control leader: whether this hub misses some shard's leader. Down: whether every hub with workers does. */
-    record Blocked(boolean now) implements NodeMessage {}
+    /**
+     * Up, to the control leader: whether this hub misses some shard's leader. Down: whether every hub with workers does.
+     *
+     * @param everyHub down: so do those without workers
+     */
+    record Blocked(boolean now, @Since(2) boolean everyHub) implements NodeMessage {
+        public Blocked(boolean now) {
+            this(now, false);
+        }
+    }
 
     /** Up, a worker's or a hub's last word: it was told to stop, so it is not lost, and no call that it holds is to blame. */
     record Leaving() implements NodeMessage {}

@@ -17,6 +17,9 @@ public final class Uplink {
     /** How long an address that could not be reached, or whose link broke, is avoided. Each try can take seconds. */
     private static final long AVOID_NANOS = 15_000_000_000L;
 
+    /** A worker tries so many of the workers' hubs before any address, since a fault may have taken all of those. */
+    private static final int HUBS_FIRST = 3;
+
     private final Loop loop;
     private final Hello hello;
     private final long number;
@@ -24,6 +27,7 @@ public final class Uplink {
     private final List<Address> seeds;
     private final List<Address> untried = new ArrayList<>();
     private volatile List<Address> known;
+    private List<Address> workersHubs = List.of();
     private final Map<Address, Long> failedAt = new HashMap<>();
     private @Nullable Link link;
 
@@ -123,6 +127,7 @@ public final class Uplink {
                         .flatMap(List::stream)
                         .distinct()
                         .toList();
+                workersHubs = hello.role() == Hello.Role.WORKER ? directory.hubs() : List.of();
                 level = Math.max(Level.oldest(), directory.level());
                 from.speak(level);
             }
@@ -179,7 +184,12 @@ public final class Uplink {
             nextRound = now + RETRY_NANOS;
             untried.addAll(known);
             Collections.shuffle(untried, random);
-            untried.sort(Comparator.comparing(it -> !isAvoided(it)));
+            // Any other hub would have the worker repeat all its calls, and then send it on to one of those.
+            List<Address> first = untried.reversed().stream()
+                    .filter(hub -> workersHubs.contains(hub) && !isAvoided(hub))
+                    .limit(HUBS_FIRST)
+                    .toList();
+            untried.sort(Comparator.comparing((Address it) -> !isAvoided(it)).thenComparing(first::contains));
         }
         address = untried.removeLast();
         link = loop.connect(address, hello);

@@ -60,6 +60,14 @@ public sealed interface WorkMessage extends Message {
      */
     record Demand(long run, int want, int spare, boolean idle, long received) implements WorkMessage {}
 
+    /**
+     * Up, from a hub to a new control leader: my workers have these calls of a job, so deal them to nobody else.
+     *
+     * @param calls a bit for each, by its index
+     */
+    @Since(2)
+    record Dealt(long run, long job, byte[] calls) implements WorkMessage {}
+
     /** Down: send up at most this many. It is answered with Tasks, perhaps empty, and then a new Demand. */
     record Give(long run, int count) implements WorkMessage {}
 
@@ -80,6 +88,9 @@ public sealed interface WorkMessage extends Message {
      * @param lost its hub has lost it
      */
     record Running(long run, long worker, boolean lost, List<Task> tasks) implements WorkMessage {
+        /** Each rank of a call that is next stands for so long a wait. Named calls go before the search for others, whose ranks are shorter. */
+        public static final long RANK_NANOS = 1_000_000_000;
+
         public static final long REPEAT_NANOS = 500_000_000;
 
         /** Arguments of up to this size cost little beside the rest of a task. */

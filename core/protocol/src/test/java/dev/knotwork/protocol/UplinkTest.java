@@ -42,6 +42,23 @@ class UplinkTest {
     }
 
     @Test
+    void aWorkerTriesSomeOfTheWorkersHubsBeforeTheCoordinators() {
+        List<Address> coordinators = Address.parseAll("a:1,b:1,c:1");
+        List<Address> hubs = Address.parseAll("h:1,i:1,j:1,k:1");
+        for (int round = 0; round < 20; round++) {
+            wires.now += 60 * SECOND;
+            dial();
+            uplink.opened();
+            uplink.received(wires, new NodeMessage.Directory(Stripes.single(coordinators, 1), hubs, 1, false));
+            uplink.closed();
+            for (int i = 0; i < 3; i++) {
+                assertThat(dial()).isIn(hubs);
+                uplink.closed();
+            }
+        }
+    }
+
+    @Test
     void aClientLeavesAQuietHubButAWorkerStaysWithItsClaims() {
         Uplink client =
                 new Uplink(wires, new Hello(Hello.Role.CLIENT, "ann", Hello.HUB), Address.parseAll("a:1,b:1"), 1);

@@ -18,6 +18,7 @@ import dev.knotwork.protocol.NodeMessage.Epoch;
 import dev.knotwork.protocol.NodeMessage.Outdated;
 import dev.knotwork.protocol.NodeMessage.Query;
 import dev.knotwork.protocol.NodeMessage.Repeated;
+import dev.knotwork.protocol.NodeMessage.Retired;
 import dev.knotwork.protocol.RunMessage.Open;
 import dev.knotwork.protocol.RunMessage.Opened;
 import dev.knotwork.protocol.Status;
@@ -242,6 +243,24 @@ class CensusScenarioTest extends Scenario implements Forget.Leader {
         assertThat(store().get(KEY)).isNull();
         assertThat(fresh.take(Epoch.class)).containsOnly(new Epoch(TICKET));
         assertThat(fresh.take(Opened.class)).hasSize(1);
+    }
+
+    @Test
+    void cachesOutlastAChangeOfLeaderUnlessTheLastHadNoTimeToSayThatItHadRetired() throws IOException {
+        Probe worker = worker(1);
+        say(worker(0), new Commit(KEY, BYTES));
+        say(worker, new Watch(KEY));
+        elect(1);
+        network.run(1100);
+        assertThat(worker.take(Retired.class)).isEmpty();
+
+        give(new ShardOrder.Retire(TICKET, 1));
+        elect(0);
+        network.run(1100);
+        assertThat(worker.take(Retired.class)).isNotEmpty();
+        worker.take(Saved.class);
+        say(worker, new Watch(KEY));
+        assertThat(worker.take(Saved.class)).isEmpty();
     }
 
     @Test

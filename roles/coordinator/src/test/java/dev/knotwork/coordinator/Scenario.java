@@ -223,7 +223,7 @@ abstract class Scenario {
         return probe(hub(hub), new Hello(Hello.Role.CLIENT, "client", Hello.HUB).from(caller));
     }
 
-    private Probe probe(Address address, Hello hello) {
+    Probe probe(Address address, Hello hello) {
         Network.Node node = network.start(loop -> new Probe(loop, address, hello));
         network.run(2);
         return (Probe) node.endpoint;

@@ -3,18 +3,24 @@ package dev.knotwork.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.CrashCount;
+import dev.knotwork.protocol.Hello;
 import dev.knotwork.protocol.KeyMessage.Claim;
 import dev.knotwork.protocol.KeyMessage.Commit;
 import dev.knotwork.protocol.KeyMessage.Granted;
 import dev.knotwork.protocol.KeyMessage.Saved;
+import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Demand;
+import dev.knotwork.protocol.WorkMessage.Running;
+import dev.knotwork.protocol.WorkMessage.Tasks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +92,32 @@ class SilenceScenarioTest extends Scenario {
         say(stranger, new Commit(KEY, new byte[] {1}));
         say(neighbour, new Commit(KEY, new byte[] {2}));
         assertThat(neighbour.take(Saved.class)).isNotEmpty().allMatch(saved -> saved.value()[0] == 1);
+    }
+
+    @Test
+    void soonAfterALossAQuietWorkersNamedCallsBeginElsewhere() {
+        loseInSilence(first);
+        say(neighbour, named(Task.RUNNING));
+        network.nodeOf(neighbour.link).mute();
+        network.run(UNTIL_QUIET + 100);
+
+        assertThat(stranger.take(Running.class)).isNotEmpty();
+    }
+
+    @Test
+    void theNextCallsOfAWorkerThatIsLostAfterItsHubMayHaveBegun() {
+        say(first, named(3));
+        hubs.getFirst().kill();
+        network.run(4700);
+
+        assertThat(stranger.take(Running.class))
+                .flatMap(Running::tasks)
+                .extracting(Task::rank)
+                .containsExactly(0);
+    }
+
+    private static Running named(int rank) {
+        return new Running(RUN, 7, false, List.of(new Task(KEY, "f", new byte[1], 1, null).after(Loss.NO_DEATH, rank)));
     }
 
     @Test
@@ -213,11 +245,59 @@ class SilenceScenarioTest extends Scenario {
 
     @Test
     void aHubThatHearsAMajorityWaitsOutASlowElection() {
-        shards.getFirst().mute();
+        shards.getFirst().muteTo(hubs.getFirst());
         network.run(4800);
         assertThat(first.take(Move.class)).isEmpty();
         network.run(400);
         assertThat(first.take(Move.class)).hasSize(1);
+    }
+
+    @Test
+    void hubsKeepTheirWorkersWhileNoneHasAShardsLeader() {
+        shards.getFirst().mute();
+        network.run(8000);
+        assertThat(List.of(first, stranger))
+                .allMatch(worker -> worker.take(Move.class).isEmpty());
+
+        shards.getFirst().unmute();
+        shards.getFirst().muteTo(hubs.getFirst());
+        network.run(5200);
+        assertThat(first.take(Move.class)).hasSize(1);
+        assertThat(stranger.take(Move.class)).isEmpty();
+    }
+
+    @Test
+    void aNewControlLeaderDealsOnlyTheCallsThatNoHubHas() {
+        say(first, new Demand(RUN, 100, 0, true, 0));
+        say(client, job(RUN, 0, 103, false));
+        assertThat(first.takeTasks()).hasSize(100);
+
+        elect(1);
+        network.run(1100);
+        say(stranger, new Demand(RUN, 200, 0, true, 0));
+        List<Task> dealt = Stream.of(first, stranger)
+                .flatMap(worker -> worker.takeTasks().stream())
+                .toList();
+        assertThat(dealt).extracting(task -> task.ticket().index()).containsExactlyInAnyOrder(100, 101, 102);
+
+        hubs.getFirst().kill();
+        network.run(20);
+        assertThat(stranger.takeTasks()).as("it knows whose they were").hasSizeGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void aHubKeepsItsCallsUntilANewControlLeaderCanSayThatAllMissAShard() {
+        dealToFirst();
+        shards.forEach(Network.Node::mute);
+        network.run(UNTIL_LATE);
+        AtomicInteger handedBack =
+                count(message -> message instanceof Tasks some && !some.tasks().isEmpty());
+        // This one speaks and never says that it has repeated all, so the leader waits as long as it may.
+        probe(COORDINATORS.get(1), new Hello(Hello.Role.HUB, "slow", Hello.CONTROL));
+        elect(1);
+        network.run(2000);
+
+        assertThat(handedBack).hasValue(0);
     }
 
     @Test

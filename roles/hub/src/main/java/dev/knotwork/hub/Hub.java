@@ -305,7 +305,8 @@ public final class Hub implements Endpoint {
             clients.noLeader(noLeaderReason.text(now));
         }
         long outage = Math.max(control.outage(now), shards.outage());
-        stranded = referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
+        stranded = !shardSilence.isAsGoodAsAny(now)
+                && referrals.evacuate(directory, outage, Math.max(silence, control.silence(now)), now);
         if (loop.pulse().isWeak() != reportedWeak) {
             report();
         }
@@ -350,6 +351,7 @@ public final class Hub implements Endpoint {
     private void quiet(Link worker, Loss loss) {
         if (workers.hasRecentLoss()) {
             revoke(worker, loss);
+            relays.tellWhatItRan(worker, loss);
         }
         relays.recall(worker, loss);
     }
@@ -435,6 +437,7 @@ public final class Hub implements Endpoint {
                 claims.clearCache();
                 passOnRetirement();
             }
+            case Retired _ -> upstream.doubtNextLeader();
             case Leading leading
             when upstream != control && gate.isStale(leading) -> {
                 upstream.following(link);
@@ -474,6 +477,10 @@ public final class Hub implements Endpoint {
         switch (message) {
             case Answer answer -> clients.route(answer.run(), answer);
             case WorkMessage.Answers block -> clients.route(block.run(), block);
+            case WorkMessage.Runs open -> {
+                shardSilence.heardRuns(loop.now());
+                relays.fromControl(open);
+            }
             case WorkMessage work -> relays.fromControl(work);
             case RunMessage run -> clients.route(run.run(), run);
             case Alarm unused -> workers.noteLoss();
@@ -547,11 +554,19 @@ public final class Hub implements Endpoint {
     }
 
     private void newShardLeaders(BitSet changed) {
+        // A cached value must not pass for a durable one.
+        BitSet doubted = new BitSet();
+        changed.stream().filter(shard -> !shards.get(shard).hasAllResults()).forEach(doubted::set);
+        if (!doubted.isEmpty()) {
+            claims.dropCached(doubted);
+        }
         claims.repeat(changed);
         changed.stream().mapToObj(shards::get).forEach(alarms::newLeader);
         sections.repeat(changed);
         changed.stream().mapToObj(shards::get).forEach(census::newShardLeader);
-        passOnRetirement();
+        if (!doubted.isEmpty()) {
+            passOnRetirement();
+        }
     }
 
     private void passOnRetirement() {

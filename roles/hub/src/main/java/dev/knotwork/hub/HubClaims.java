@@ -254,8 +254,6 @@ final class HubClaims extends Claims<HubClaims.Merged> {
     /** Tells some shards' new leaders all that the old ones knew. */
     void repeat(BitSet changed) {
         Predicate<Key> isTheirs = key -> changed.get(shardOf(key));
-        // The coordinators may have started over on empty disks, and a cached value would then pass for a durable one.
-        cache.removeRanges(isTheirs);
         Collection<Merged> pending = all(isTheirs);
         changed.stream().forEach(gates::clear);
         for (Merged merged : pending) {
@@ -273,6 +271,10 @@ final class HubClaims extends Claims<HubClaims.Merged> {
                 answerAsker(merged);
             }
         }
+    }
+
+    void dropCached(BitSet ofShards) {
+        cache.removeRanges(key -> ofShards.get(shardOf(key)));
     }
 
     void clearCache() {

@@ -72,6 +72,11 @@ final class Relays {
         relays.values().forEach(relay -> relay.closed(worker, loss));
     }
 
+    /** Has the calls that a worker had named begin again elsewhere. */
+    void tellWhatItRan(Link worker, Loss loss) {
+        relays.values().forEach(relay -> relay.running.closed(worker, loss));
+    }
+
     void recall(Link worker, Loss loss) {
         relays.values().forEach(relay -> relay.recall(worker, loss));
     }

@@ -1,6 +1,7 @@
 package dev.knotwork.hub;
 
 import dev.knotwork.protocol.AnswerBlock;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Ration;
@@ -77,6 +78,9 @@ final class RunRelay {
 
     /** Starts afresh with a new control leader. The workers keep what they have. */
     void newLeader() {
+        if (Level.inForce() >= 2) {
+            market.tellDealt(Objects.requireNonNull(control.leader()));
+        }
         reported = new Demand(run, 0, 0, false, 0);
         received = 0;
         owed = 0;
@@ -122,7 +126,7 @@ final class RunRelay {
         int count = Task.count(tasks);
         received += count;
         reported = new Demand(run, Math.max(0, reported.want() - count), reported.spare(), false, received);
-        // A new control leader deals again what the workers here are still running.
+        // A new control leader may deal again what the workers here are still running.
         sendUp(market.force(market.deal(market.undealt(tasks), null), takesWork));
         due = 0;
     }

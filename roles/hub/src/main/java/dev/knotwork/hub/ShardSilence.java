@@ -20,6 +20,12 @@ final class ShardSilence {
     private boolean everywhere;
     private boolean handedBack;
 
+    /** Whether the control leader has heard the hubs out. Until then it says nothing of other hubs. */
+    private boolean isJudging;
+
+    /** Until when no other hub is known to do better. */
+    private long noBetterUntil = Long.MIN_VALUE;
+
     /** When the control leader was told that a shard is late. */
     private long toldAt;
 
@@ -35,6 +41,11 @@ final class ShardSilence {
         return late && !everywhere;
     }
 
+    /** Whether its workers and clients would miss a leader at any other hub too. To move would only crowd them there. */
+    boolean isAsGoodAsAny(long now) {
+        return now < noBetterUntil && control.silence(now) < LATE_NANOS;
+    }
+
     /** @param silence the longest that a shard's leader has not been heard */
     void tick(long silence, long now) {
         if (late != (silence >= LATE_NANOS)) {
@@ -43,8 +54,9 @@ final class ShardSilence {
             tell(now);
             onChange.run();
         }
-        // A control leader that is not heard deals this hub's calls again by itself, or its successor does.
-        boolean judged = now - toldAt >= (QUIET_NANOS - LATE_NANOS) * 3 / 4 && control.silence(now) < LATE_NANOS;
+        // A control leader that is not heard deals this hub's calls again by itself.
+        boolean judged =
+                isJudging && now - toldAt >= (QUIET_NANOS - LATE_NANOS) * 3 / 4 && control.silence(now) < LATE_NANOS;
         if (isBlocked() && silence >= QUIET_NANOS && judged && !handedBack) {
             handedBack = true;
             handBack.run();
@@ -55,10 +67,18 @@ final class ShardSilence {
         everywhere = all.now();
         // Hubs find a new leader at slightly different times, which is no reason to hand calls back.
         toldAt = now;
+        noBetterUntil = all.everyHub() ? Long.MAX_VALUE : Math.min(noBetterUntil, now + QUIET_NANOS);
         onChange.run();
     }
 
+    /** The control leader has begun to deal. */
+    void heardRuns(long now) {
+        toldAt = isJudging ? toldAt : now;
+        isJudging = true;
+    }
+
     void newControlLeader(long now) {
+        isJudging = false;
         heard(new Blocked(false), now);
         tell(now);
     }

@@ -3,6 +3,7 @@ package dev.knotwork.hub;
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -15,7 +16,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,11 +29,16 @@ final class Upstream {
     private final Loop loop;
     private final Runnable onCandidate;
     private final Map<Link, Leading> terms = new LinkedHashMap<>();
-    private final Set<Link> open = new LinkedHashSet<>();
+
+    /** Each with the time at which it opened. */
+    private final Map<Link, Long> open = new LinkedHashMap<>();
+
     private final Set<Link> everChosen = new HashSet<>();
     private final MissedMembers missed = new MissedMembers();
     private final MissingLinks missing = new MissingLinks();
     private @Nullable Link leader;
+    private @Nullable Leading lastGreeting;
+    private boolean hasAllResults;
     private long lostAt;
     private long heardAt;
     private boolean unreachable;
@@ -50,6 +55,19 @@ final class Upstream {
     @Nullable
     Link leader() {
         return leader;
+    }
+
+    /**
+     * Whether the leader is sure to have every result that the one before it gave. Its greeting cannot show that the coordinators
+     * have not started over on empty disks, but its process has run since before the last leader's last word.
+     */
+    boolean hasAllResults() {
+        return hasAllResults;
+    }
+
+    /** A member that is not yet taken for the leader has retired results, which its greeting does not show. */
+    void doubtNextLeader() {
+        lastGreeting = null;
     }
 
     /** Whether this link has been a leader's, and so may still carry what was sent in an earlier term. */
@@ -86,18 +104,18 @@ final class Upstream {
 
     /** Sends to every member that it reaches. */
     void sendToAll(Message message, long patience) {
-        open.forEach(link -> link.send(message, patience));
+        open.keySet().forEach(link -> link.send(message, patience));
     }
 
     /** Sends every member one of two forms of a word: the brief one if its link is backed up. */
     void sendToAll(Message whole, Message brief, long patience) {
-        open.forEach(link -> link.send(link.isBackedUp() ? brief : whole, patience));
+        open.keySet().forEach(link -> link.send(link.isBackedUp() ? brief : whole, patience));
     }
 
     /** Says so if it has long lacked a link to some member. Only among a majority is one sure to be able to lead instead. */
     void tellOfMissedMember(boolean inUse, long now) {
         List<Address> absent = new ArrayList<>(open.size() > dialer.count() / 2 ? dialer.addresses() : List.of());
-        open.forEach(link -> absent.remove(dialer.addressOf(link)));
+        open.keySet().forEach(link -> absent.remove(dialer.addressOf(link)));
         List<Address> longAbsent = missing.look(absent, now);
         if (!longAbsent.isEmpty()) {
             sendToAll(new MemberMissed(longAbsent, inUse), 0);
@@ -107,7 +125,7 @@ final class Upstream {
     /** Passes a separate hub's word on to the members that it should keep from leading. */
     void heard(MemberMissed word) {
         Set<Address> chosen = missed.heard(word, dialer.count(), loop.now());
-        open.stream()
+        open.keySet().stream()
                 .filter(link -> chosen.contains(dialer.addressOf(link)))
                 .forEach(link -> link.send(new StandBack(), 0));
     }
@@ -145,11 +163,11 @@ final class Upstream {
     }
 
     void opened(Link link) {
-        open.add(link);
+        open.put(link, loop.now());
     }
 
     boolean hears(Address coordinator) {
-        return open.stream()
+        return open.keySet().stream()
                 .anyMatch(link ->
                         coordinator.equals(dialer.addressOf(link)) && link.quietNanos() < FailureTimes.LATE_NANOS);
     }
@@ -159,7 +177,7 @@ final class Upstream {
         dialer.closed(link);
         following(link);
         everChosen.remove(link);
-        return open.remove(link);
+        return open.remove(link) != null;
     }
 
     /** Takes the member with the latest term for the leader. Returns whether that is a new one. */
@@ -176,9 +194,15 @@ final class Upstream {
         if (leader != null) {
             // It may not know that it is deposed. Closing makes it forget what this hub told it.
             terms.remove(leader);
+            heardAt = loop.now() - leader.quietNanos();
             leader.close();
         }
         leader = best;
+        hasAllResults = Level.inForce() >= 2
+                && lastGreeting != null
+                && greeting().follows(lastGreeting)
+                && open.getOrDefault(best, Long.MAX_VALUE) < heardAt;
+        lastGreeting = greeting();
         everChosen.add(best);
         return true;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.protocol.Address;
 import dev.knotwork.protocol.Hello;
+import dev.knotwork.protocol.Level;
 import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Loop;
 import dev.knotwork.protocol.Message;
@@ -11,6 +12,7 @@ import dev.knotwork.protocol.NodeMessage.Leading;
 import dev.knotwork.protocol.Stripes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -114,6 +116,38 @@ class ShardsTest {
 
         assertThat(searches).isEmpty();
         assertThat(shards.get(1).leader()).isNull();
+    }
+
+    @Test
+    void aLeaderHasAllResultsOnlyInALaterTermOfTheSameEraAndIfItWasThereBefore() {
+        assertThat(hasAllResults(new Leading(6, 1, 2, 3), _ -> {})).isTrue();
+        assertThat(hasAllResults(new Leading(5, 1, 2, 3), _ -> {})).isFalse();
+        assertThat(hasAllResults(new Leading(1L << 32, 1, 2, 3), _ -> {})).isFalse();
+        assertThat(hasAllResults(new Leading(6, 1, 2, 4), _ -> {})).isFalse();
+        assertThat(hasAllResults(new Leading(6, 1, 3, 3), _ -> {})).isFalse();
+        assertThat(hasAllResults(new Leading(6, 1, 2, 3), _ -> shards.get(0).doubtNextLeader()))
+                .isFalse();
+        assertThat(hasAllResults(new Leading(6, 1, 2, 3), link -> shards.get(0).opened(link)))
+                .isFalse();
+    }
+
+    private boolean hasAllResults(Leading greeting, Consumer<Link> meanwhile) {
+        Level.enter(Level.newest());
+        Upstream shard = shards.get(0);
+        Link before = new IdleLink();
+        Link next = new IdleLink();
+        List.of(before, next).forEach(shard::opened);
+        shard.leading(before, new Leading(5, 1, 2, 3));
+        shard.choose();
+        now += SECOND;
+        shard.closed(before);
+        now += SECOND;
+        meanwhile.accept(next);
+        shard.leading(next, greeting);
+        shard.choose();
+        boolean has = shard.hasAllResults();
+        shard.closed(next);
+        return has;
     }
 
     private void elect(int... numbers) {

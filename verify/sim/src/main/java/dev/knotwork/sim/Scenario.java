@@ -75,6 +75,7 @@ enum Scenario {
     ROUGH_NIGHT,
     FULL_NIGHT,
     SHORT_NIGHT,
+    CUT_NIGHT,
     LEADERLESS,
     FULL_HUB,
     FULL_SHARD,
@@ -155,6 +156,7 @@ enum Scenario {
             case ROUGH_NIGHT -> Night.play(trial, true);
             case FULL_NIGHT -> FullNight.play(trial);
             case SHORT_NIGHT -> ShortNight.play(trial);
+            case CUT_NIGHT -> CutNight.play(trial);
             case LEADERLESS -> Night.leaderless(trial);
             case FULL_HUB -> Analysts.play(trial, Analysts.Bottleneck.HUB);
             case FULL_SHARD -> Analysts.play(trial, Analysts.Bottleneck.SHARD);

@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "simulate", description = "Plays scenarios on a simulated cluster, and checks the promises.")
 public final class Simulate implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
-    private List<Scenario> scenarios =
-            List.copyOf(EnumSet.complementOf(EnumSet.of(Scenario.NIGHT, Scenario.ROUGH_NIGHT, Scenario.FULL_NIGHT)));
+    private List<Scenario> scenarios = List.copyOf(EnumSet.complementOf(
+            EnumSet.of(Scenario.NIGHT, Scenario.ROUGH_NIGHT, Scenario.FULL_NIGHT, Scenario.CUT_NIGHT)));
 
     @Option(names = "--seed", description = "The first seed. Default: 1.")
     private long seed = 1;

@@ -7,6 +7,18 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class NightTest {
+    /** An election takes two seconds, which bounds both figures from below. */
+    @Test
+    void aCutOfAFifthOfTheClusterCostsLittleMoreThanItsElections() {
+        var figures = Trials.play(Scenario.CUT_NIGHT, 1, 5).figures;
+
+        assertThat(figures.get("an analyst's longest wait").doubleValue()).isLessThan(5);
+        assertThat(figures.get("seconds of work lost in the cut").doubleValue()).isLessThan(3);
+        assertThat(figures.get("seconds of work lost after the heal").doubleValue())
+                .isLessThan(1);
+        assertThat(figures.get("caches that were emptied").longValue()).isZero();
+    }
+
     /** The time is simulated, so the figure is the same on any machine. */
     @Test
     void aFewWorkersAreKeptBusyAndRunEachCallOnce() {

@@ -4,12 +4,14 @@ import dev.knotwork.protocol.Link;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,20 @@ final class DealtCalls {
             last = null;
         }
         return true;
+    }
+
+    /** The indexes of all its calls, by job. */
+    Map<Long, BitSet> byJob() {
+        Map<Long, BitSet> jobs = new TreeMap<>();
+        for (Page page : pages.values()) {
+            BitSet calls = jobs.computeIfAbsent(page.name.job(), _ -> new BitSet());
+            for (int i = 0; i < PAGE; i++) {
+                if (page.deals[i] != null) {
+                    calls.set(page.name.index() * PAGE + i);
+                }
+            }
+        }
+        return jobs;
     }
 
     /** Takes all that a child has, in the order in which it was dealt. */

@@ -6,6 +6,7 @@ import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.RunMessage.Submit;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
+import dev.knotwork.protocol.WorkMessage.Dealt;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Tasks;
 import java.util.ArrayList;
@@ -128,6 +129,11 @@ public final class Market {
     /** How many top-level calls the children have. */
     public int dealt() {
         return holdings.size();
+    }
+
+    /** Says which those are, to a node above that does not know. */
+    public void tellDealt(Link above) {
+        holdings.byJob().forEach((job, calls) -> above.send(new Dealt(run, job, calls.toByteArray()), 0));
     }
 
     /** Notes that a child has been sent a top-level call outside the market. */

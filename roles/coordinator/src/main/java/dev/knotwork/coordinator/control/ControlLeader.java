@@ -290,6 +290,7 @@ final class ControlLeader implements Endpoint {
             }
             case Demand demand -> runs.withDealer(demand.run(), dealer -> dealer.demand(link, demand, now));
             case Tasks tasks -> runs.withDealer(tasks.run(), dealer -> dealer.given(link, tasks.tasks(), now));
+            case WorkMessage.Dealt held -> runs.inherit(held, link);
             case FailedHere failed -> failures.received(link, failed, now);
             case SucceededElsewhere news -> runs.succeededElsewhere(news);
             case Scatter scatter -> runs.scatter(scatter);

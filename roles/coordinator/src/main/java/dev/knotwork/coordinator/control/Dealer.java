@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * nothing, yet has new calls queued for the next free slot. So lost calls go out at once, to take the front of those
  * queues. Those that may have been running get extra slots there.
  *
- * <p>A new control leader cannot know which calls were lost along with the old one. They are among the oldest, but a
- * worker that asks for many could take them all and queue them for long. So it treats the oldest few for each slot as
- * lost, which spreads them over every worker.
+ * <p>The hubs tell a new control leader which calls they have. Those that were lost along with the old one are the oldest of
+ * the rest, but a worker that asks for many could take them all and queue them for long. So it treats the oldest few for each
+ * slot as lost, which spreads them over every worker.
  */
 final class Dealer {
     /** A queue counts as a backlog once it has lasted this long, since every worker is told of each change. */
@@ -62,7 +62,7 @@ final class Dealer {
     Dealer(long run, Function<Task, List<Task>> unanswered, Predicate<Link> isLate, ToIntFunction<Link> slots) {
         this.slots = slots;
         this.market = new Market(run, isLate, slots);
-        this.queue = new Undealt(unanswered);
+        this.queue = new Undealt(task -> market.undealt(unanswered.apply(task)));
     }
 
     /** The calls that it has been given may have been dealt by an earlier leader. */
@@ -100,6 +100,11 @@ final class Dealer {
     void demand(Link hub, Demand demand, long now) {
         market.demand(hub, demand, now);
         due = 0;
+    }
+
+    /** A hub has had these from an earlier leader. They are passed over when their turn in the queue comes. */
+    void inherited(List<Task> tasks, Link hub) {
+        market.undealt(tasks).forEach(task -> market.assigned(task, hub));
     }
 
     void assigned(Task task, Link hub) {

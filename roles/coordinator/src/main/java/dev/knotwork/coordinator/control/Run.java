@@ -14,6 +14,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Dealt;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.OutOfTurn;
 import dev.knotwork.values.call.Outcomes;
@@ -343,6 +344,16 @@ final class Run {
             dealer.add(job.tasks);
         }
         job.isStarted = true;
+    }
+
+    void inherit(Dealt held, Link hub) {
+        Job job = jobs.get(held.job());
+        if (job != null && dealer != null) {
+            BitSet calls = BitSet.valueOf(held.calls());
+            for (Task task : job.tasks) {
+                dealer.inherited(task.where(index -> calls.get(index) && job.awaits(index)), hub);
+            }
+        }
     }
 
     /** Deals again what its client lacks of a job. Outcomes are not kept here, but what they rest on is saved. */

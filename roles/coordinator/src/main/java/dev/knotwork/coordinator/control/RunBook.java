@@ -24,6 +24,7 @@ import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
 import dev.knotwork.protocol.WorkMessage.Answers;
+import dev.knotwork.protocol.WorkMessage.Dealt;
 import dev.knotwork.protocol.WorkMessage.Due;
 import dev.knotwork.protocol.WorkMessage.FailedHere;
 import dev.knotwork.protocol.WorkMessage.OpenRun;
@@ -345,6 +346,13 @@ final class RunBook {
         Run run = open.get(id);
         if (run != null && run.dealer != null) {
             action.accept(run.dealer);
+        }
+    }
+
+    void inherit(Dealt held, Link hub) {
+        Run run = open.get(held.run());
+        if (run != null) {
+            run.inherit(held, hub);
         }
     }
 

@@ -2,6 +2,8 @@ package dev.knotwork.coordinator.control;
 
 import dev.knotwork.protocol.FailureTimes;
 import dev.knotwork.protocol.Link;
+import dev.knotwork.protocol.Loss;
+import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.WorkMessage.Running;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,10 +60,20 @@ final class RunningCalls {
             if (now >= word.dueAt()) {
                 entry.setValue(new Word(word.hub(), word.running(), now + AGAIN_NANOS, word.until()));
                 if (!paused) {
-                    due.add(word);
+                    due.add(word.running().lost() ? word : aged(word));
                 }
             }
         }
         return due;
+    }
+
+    /** A worker goes on without its hub until it gives that up, and nobody hears which of its next calls it begins meanwhile. */
+    private static Word aged(Word word) {
+        int ranks = (int) (FailureTimes.SILENCE_NANOS / Running.RANK_NANOS);
+        Running said = word.running();
+        List<Task> tasks = said.tasks().stream()
+                .map(task -> task.rank() > 0 ? task.after(Loss.NO_DEATH, Math.max(0, task.rank() - ranks)) : task)
+                .toList();
+        return new Word(word.hub(), new Running(said.run(), said.worker(), false, tasks), word.dueAt(), word.until());
     }
 }

@@ -156,7 +156,7 @@ public final class Shard extends MemberEndpoint<ShardLeader> {
     @Override
     protected Leading greeting(ShardLeader leader, long term) {
         Marks marks = leader.marks();
-        return new Leading(term, marks.epoch(), marks.ticket());
+        return new Leading(term, marks.epoch(), marks.ticket(), marks.retiredBefore());
     }
 
     @Override

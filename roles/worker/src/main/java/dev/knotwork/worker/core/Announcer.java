@@ -36,9 +36,6 @@ final class Announcer {
     /** The calls that may begin this soon must have been named as such. It covers a pause between turns, and a word's patience. */
     private static final long SOON_NANOS = 50_000_000;
 
-    /** Named calls go before the search for others, so a rank of theirs is longer than a {@link Lineage}'s. */
-    private static final long RANK_NANOS = 1_000_000_000;
-
     /** Words with large arguments beyond this rate wait for the next repeat, which replaces them. */
     private static final long BYTES_PER_SECOND = 1_000_000;
 
@@ -113,6 +110,9 @@ final class Announcer {
         while (parents.size() > MOST_PARENTS) {
             parents.pollFirstEntry();
         }
+        if (outbox.now >= repeatAt) {
+            next.listLatecomers(run, longCalls);
+        }
         Map<Call, Long> waits = next.waits(longCalls);
         waits.keySet().removeIf(call -> !call.isWanted());
         boolean hasRoom = bytes.hasSome(outbox.now) && !outbox.isBackedUp();
@@ -133,7 +133,7 @@ final class Announcer {
     }
 
     private static int rankAfter(long waitNanos) {
-        return LostSteps.MAY_HAVE_RUN + (int) (waitNanos / RANK_NANOS);
+        return LostSteps.MAY_HAVE_RUN + (int) (waitNanos / Running.RANK_NANOS);
     }
 
     /** Calls that were started early count too. They are most of a plain loop's, whose parent may not look ahead again. */

@@ -2,6 +2,7 @@ package dev.knotwork.worker.core;
 
 import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.FailureTimes;
+import dev.knotwork.protocol.Ration;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.values.KeyTable;
 import java.nio.ByteBuffer;
@@ -31,10 +32,19 @@ final class LostWork {
     /** The calls of a parent that was not named are this many ranks behind it, since those of named ones were running. */
     private static final int UNNAMED = 8;
 
+    /**
+     * A lost call's calls cannot be rows, and cost the scheduler several times as much. A worker that is lost amid short calls leaves
+     * tens of thousands, whose order hardly matters. So where steps are this short, only so many lead in a second for each slot.
+     */
+    private static final long SHORT_STEP_NANOS = 500_000;
+
+    private static final int LEADS_PER_SECOND = 32;
+
     private final WorkerRun run;
     private final Calls calls;
     private final Outbox outbox;
     private final int slots;
+    private final Ration leads;
 
     private record Named(int rank, long until) {}
 
@@ -62,10 +72,11 @@ final class LostWork {
         this.calls = calls;
         this.outbox = outbox;
         this.slots = slots;
+        leads = new Ration((long) LEADS_PER_SECOND * slots);
     }
 
     void place(Attempt frame, Task task) {
-        if (task.lost()) {
+        if (task.lost() && (task.rank() <= LostSteps.MAY_HAVE_RUN || takeLead())) {
             lead(frame, task.rank());
         }
     }
@@ -77,7 +88,8 @@ final class LostWork {
             lead(frame, named);
             return;
         }
-        boolean isCounted = call.crashes != CrashCount.NONE;
+        boolean isCounted =
+                call.crashes != CrashCount.NONE && (!NextCalls.isTooShortToName(call.callee, outbox.now) || takeLead());
         boolean leads = isCounted;
         Lineage from = isCounted ? burst() : null;
         int rank = from == null ? Task.NEW : from.rank();
@@ -119,6 +131,19 @@ final class LostWork {
     private int namedRank(Callee callee, byte[] arguments) {
         Named named = wereRunning.get(new Task.Name(callee.bundle(), callee.name(), ByteBuffer.wrap(arguments)));
         return named == null ? Task.NEW : named.rank;
+    }
+
+    /** Whether one more lost call would go before the work that is under way. */
+    boolean mayLead() {
+        return run.stepNanos() > SHORT_STEP_NANOS || leads.hasSome(outbox.now);
+    }
+
+    private boolean takeLead() {
+        boolean may = mayLead();
+        if (leads.hasSome(outbox.now)) {
+            leads.spend(1, outbox.now);
+        }
+        return may;
     }
 
     private void lead(Attempt frame, int rank) {

@@ -8,6 +8,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +63,30 @@ final class NextCalls {
         if (isWorthNaming(call)) {
             hasGrown |= granted.add(
                     new Queued(new Place(call, frame.rank(), isAwaited && !frame.isLost(), count++), frame));
+        }
+    }
+
+    /** A call on a slot that is not listed shows that its function has turned out long since. Others of it may be queued. */
+    void listLatecomers(WorkerRun run, Set<Attempt> onSlots) {
+        if (onSlots.isEmpty() || run.calls.size() > Calls.SAMPLE) {
+            return;
+        }
+        Set<Attempt> listed = granted.stream().map(Queued::frame).collect(Collectors.toSet());
+        Predicate<Attempt> isMissing = frame -> {
+            Call call = listed.contains(frame) || frame.closed || frame.hasWaited() ? null : frame.call();
+            return call != null && isWorthNaming(call);
+        };
+        if (onSlots.stream().noneMatch(isMissing)) {
+            return;
+        }
+        run.calls.rows.expand(rows -> rows.run == run
+                && IntStream.range(0, rows.next)
+                        .anyMatch(row -> rows.isOpen(row) && !isTooShortToName(rows.callee(row), outbox.now)));
+        for (Call call : run.calls.all()) {
+            Attempt frame = call.frame;
+            if (frame != null && frame.run == run && isMissing.test(frame)) {
+                queued(call, frame, false);
+            }
         }
     }
 

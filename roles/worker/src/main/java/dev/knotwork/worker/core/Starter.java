@@ -220,7 +220,10 @@ final class Starter {
         if (bytes > 0) {
             return run.lane.admissible(bytes, false) > underWay();
         }
-        if (run.tasks.hasLost() && run.asking < CLAIM_BURST * engine.slots() && isNext(run.tasks.rank())) {
+        if (run.tasks.hasLost()
+                && run.lost.mayLead()
+                && run.asking < CLAIM_BURST * engine.slots()
+                && isNext(run.tasks.rank())) {
             return allowed(1) > 0;
         }
         if (run.tasks.depth() > Budget.SHALLOW && (run.lattice.isUnfolding() || run.chains.areShared())) {

@@ -32,6 +32,22 @@ class AnnouncerTest {
         assertThat(words().stream().mapToLong(Running::heavyBytes).sum()).isBetween(500_000L, 3_000_000L);
     }
 
+    @Test
+    void queuedCallsAreNamedOnceTheirFunctionTurnsOutLong() {
+        worker.claimNanos = 1000;
+        Attempt parent = worker.parent();
+        for (int i = 1; i <= 10; i++) {
+            worker.ask(parent, i);
+            worker.onSlots = List.of(worker.grant(i));
+        }
+        worker.claimNanos = 1000 * MILLI;
+        worker.longSteps = 1;
+        worker.run.measure();
+        worker.run.announcer.look();
+
+        assertThat(words()).singleElement().matches(word -> word.tasks().size() == 10);
+    }
+
     private void startEarly(int number, long nanos, int bytes) {
         Callee callee = (Callee) Proxy.newProxyInstance(
                 Callee.class.getClassLoader(),

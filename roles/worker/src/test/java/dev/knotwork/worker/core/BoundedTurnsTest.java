@@ -4,6 +4,7 @@ import static dev.knotwork.worker.core.TestWorker.MILLI;
 import static dev.knotwork.worker.core.TestWorker.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.knotwork.protocol.CrashCount;
 import dev.knotwork.protocol.KeyMessage;
 import dev.knotwork.protocol.Loss;
 import dev.knotwork.protocol.Task;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,31 @@ class BoundedTurnsTest {
         }
         assertThat(lasting).allMatch(Attempt::isLost);
         assertThat(worker.run.lost.pause()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void amidShortStepsOnlySomeOfAFloodOfLostCallsGoBeforeTheRest() {
+        worker.steps = 100_000;
+        worker.claimNanos = 1000;
+        worker.run.measure();
+        Task task = TestWorker.task();
+
+        assertThat(IntStream.rangeClosed(1, 5000)
+                        .mapToObj(rank -> worker.run.frameFor(task.after(Loss.NO_DEATH, rank))))
+                .filteredOn(Attempt::isLost)
+                .hasSizeBetween(16 * TestWorker.SLOTS, 32 * TestWorker.SLOTS);
+        assertThat(grantLost(1).isLost()).isFalse();
+        assertThat(worker.run.frameFor(task.after(Loss.NO_DEATH, 0)).isLost())
+                .as("one that may have been running")
+                .isTrue();
+        worker.claimNanos = 1000 * MILLI;
+        assertThat(grantLost(2).isLost()).as("a long one").isTrue();
+    }
+
+    private Attempt grantLost(int number) {
+        worker.ask(parent, number);
+        worker.calls.received(new KeyMessage.Granted(key(number), CrashCount.LOST));
+        return worker.ready.removeLast();
     }
 
     @Test

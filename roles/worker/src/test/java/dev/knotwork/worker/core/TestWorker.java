@@ -33,6 +33,7 @@ final class TestWorker implements Engine, Lane, Callee {
     final Loans loans;
     final WorkerRun run;
 
+    List<Attempt> onSlots = List.of();
     int idleSlots;
     int roomForHolders = Integer.MAX_VALUE;
     int unanswered;
@@ -286,6 +287,11 @@ final class TestWorker implements Engine, Lane, Callee {
 
     @Override
     public void pace(long patience, long stepNanos, int steps) {}
+
+    @Override
+    public List<Attempt> onSlots() {
+        return onSlots;
+    }
 
     @Override
     public int stackBytes() {

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param checkpointBytes how much a group applies between checkpoints
  * @param keptBytes how much log a group keeps for a member that lags
+ * @param holderBytes how much it keeps while that spares a holder a copy of the whole state. A store shares those files.
  * @param witnessBytes how much unsettled log makes a witness copy the state. A start reads all of it.
  * @param steadyMillis how long such a copy is kept once the holders are back
  * @param marks the folder of each member's {@link OutsideMark}
@@ -20,6 +21,7 @@ public record LogSizes(
         long segmentBytes,
         long checkpointBytes,
         long keptBytes,
+        long holderBytes,
         long witnessBytes,
         int steadyMillis,
         LogFiles.Sync sync,
@@ -29,6 +31,7 @@ public record LogSizes(
             32 << 20,
             64 << 20,
             256 << 20,
+            1 << 30,
             1 << 30,
             30_000,
             LogFiles.Sync.DISK,
@@ -47,7 +50,15 @@ public record LogSizes(
     /** The same, but a coordinator that is outvoted on its groups stops only if {@code remedy} returns. */
     public LogSizes whenOutvoted(Runnable remedy) {
         return new LogSizes(
-                segmentBytes, checkpointBytes, keptBytes, witnessBytes, steadyMillis, sync, marks, (thread, error) -> {
+                segmentBytes,
+                checkpointBytes,
+                keptBytes,
+                holderBytes,
+                witnessBytes,
+                steadyMillis,
+                sync,
+                marks,
+                (thread, error) -> {
                     if (error instanceof OutvotedException) {
                         remedy.run();
                     }

@@ -98,6 +98,7 @@ public final class RaftNode {
                 replica,
                 verdicts,
                 () -> ask(Raft::everyoneHas),
+                () -> ask(Raft::settled),
                 index -> tell(raft -> raft.compact(index)));
         writer = new MemberWriter(context.folder(), log);
         context.seats().others().forEach(seat -> senders.put(seat, new Sender(context, seat, this::dataOf, verdicts)));

@@ -35,6 +35,7 @@ final class ReplicaDriver {
     private final Replica replica;
     private final Verdicts verdicts;
     private final LongSupplier everyoneHas;
+    private final LongSupplier settled;
     private final LongConsumer compact;
     private final long openedAt;
     private final AtomicInteger idleCheckpointsDue = new AtomicInteger(IDLE_CHECKPOINTS);
@@ -58,6 +59,7 @@ final class ReplicaDriver {
             Replica replica,
             Verdicts verdicts,
             LongSupplier everyoneHas,
+            LongSupplier settled,
             LongConsumer compact)
             throws IOException {
         this.context = context;
@@ -65,6 +67,7 @@ final class ReplicaDriver {
         this.replica = replica;
         this.verdicts = verdicts;
         this.everyoneHas = everyoneHas;
+        this.settled = settled;
         this.compact = compact;
         folder = context.folder();
         applied = folder.checkpoint();
@@ -197,11 +200,21 @@ final class ReplicaDriver {
         long unwanted = Math.min(everyoneHas.getAsLong(), log.startOfLast(spareBytes));
         long checkpoint = folder.checkpoint().index();
         long kept = context.settings().keptBytes() * (copyDeadlineNanos - System.nanoTime() > 0 ? COPY_FACTOR : 1);
-        long budget = Math.max(log.startOfLast(kept), checkpoint - LogSizes.KEPT_ENTRIES);
+        long from = spareBytes == 0 ? log.startOfLast(kept) : Math.min(log.startOfLast(kept), startForHolders());
+        long budget = Math.max(from, checkpoint - LogSizes.KEPT_ENTRIES);
         // The first entry that stays is the log's base, whose term is needed to send the one after it.
         long start = log.startIfTrimmed(Math.min(Math.min(checkpoint, limit), Math.max(unwanted, budget)));
         compact.accept(start);
         log.trim(start);
+    }
+
+    /** Where the log must start for every holder to go on from it, unless it is too late or too long for that. */
+    private long startForHolders() {
+        long held = settled.getAsLong();
+        boolean reaches = held
+                >= Math.max(
+                        log.startAfter(0), log.startOfLast(context.settings().holderBytes()));
+        return reaches ? held : Long.MAX_VALUE;
     }
 
     /** Runs a step on the replica, unless an earlier one failed. */

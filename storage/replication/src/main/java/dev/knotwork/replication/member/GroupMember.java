@@ -112,7 +112,7 @@ final class GroupMember implements Group {
                 this::fail);
         recovery = new Recovery(context);
         probe = new DiskProbe(context);
-        leadership = new Leadership(context, probe, type);
+        leadership = new Leadership(context, probe, type, shared.arrears());
         fetcher = new Fetcher(context, shared.copying(), wake::release);
     }
 

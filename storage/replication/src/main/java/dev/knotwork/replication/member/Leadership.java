@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -31,6 +32,7 @@ final class Leadership {
     private final MemberContext context;
     private final DiskProbe probe;
     private final GroupType type;
+    private final Arrears arrears;
     private final Relapses relapses = new Relapses();
     private long reachedNanos = System.nanoTime();
     private long restedNanos = System.nanoTime();
@@ -44,10 +46,16 @@ final class Leadership {
     private long appliedBefore;
     private long appliedBeforeThat;
 
+    /** What this member should have applied, by some time after it heard that. */
+    private long owed;
+
+    private long owedSince = System.nanoTime();
+
     /** What a leader knows at one moment. */
     private record View(long term, List<Progress> progress, boolean preferredWouldLead) {}
 
-    Leadership(MemberContext context, DiskProbe probe, GroupType type) {
+    Leadership(MemberContext context, DiskProbe probe, GroupType type, Arrears arrears) {
+        this.arrears = arrears;
         this.type = type;
         this.context = context;
         this.probe = probe;
@@ -60,7 +68,8 @@ final class Leadership {
      */
     void review(RaftNode node, boolean damaged) {
         long now = System.nanoTime();
-        reachedNanos = type.reached().getAsBoolean() ? now : reachedNanos;
+        boolean isReached = type.reached().getAsBoolean();
+        reachedNanos = isReached ? now : reachedNanos;
         boolean outOfReach = now - reachedNanos > SETTLE_NANOS;
         boolean setAside = type.setAside().getAsBoolean();
         node.tell(raft -> raft.setResting(damaged || outOfReach || setAside || restedNanos - now > 0));
@@ -69,6 +78,9 @@ final class Leadership {
                 .collect(Collectors.toUnmodifiableSet());
         node.tell(raft -> raft.shun(starved));
         relapses.note(starved.contains(context.placement().preferred()), now);
+        if (node.ask(raft -> isBehind(raft, now)) || !isReached) {
+            arrears.note(now);
+        }
         View view = node.ask(this::view).orElse(null);
         boolean isFull = type.sharing().review(context.name(), view != null, now);
         if (view == null) {
@@ -103,7 +115,16 @@ final class Leadership {
     }
 
     void tellLoad(Connection link) throws IOException {
-        PeerLoads.answer(link, type.sharing());
+        PeerLoads.answer(link, type.sharing(), arrears);
+    }
+
+    private boolean isBehind(Raft raft, long now) {
+        OptionalLong soon = raft.soonApplied();
+        if (soon.isPresent() && raft.progress(context.seats().own()).applied() >= Math.min(owed, soon.getAsLong())) {
+            owed = soon.getAsLong();
+            owedSince = now;
+        }
+        return soon.isEmpty() || now - owedSince > SETTLE_NANOS / 2;
     }
 
     /** @param applied how far a successor must have applied the log, so that it can answer at once */

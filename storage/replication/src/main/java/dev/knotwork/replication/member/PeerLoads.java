@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Asks a peer how full its machine is. */
 final class PeerLoads {
+    private static final Load FULL = new Load(0, 100);
+
     private PeerLoads() {}
 
     /** There is none if the peer does not say within two heartbeats. See {@link LeadSharing#offer}. */
@@ -34,8 +36,10 @@ final class PeerLoads {
                 .join();
     }
 
-    static void answer(Connection link, LeadSharing sharing) throws IOException {
-        Load own = sharing.offer(link.in.readBoolean(), System.nanoTime());
+    static void answer(Connection link, LeadSharing sharing, Arrears arrears) throws IOException {
+        boolean reserves = link.in.readBoolean();
+        long now = System.nanoTime();
+        Load own = arrears.areRecent(now) ? FULL : sharing.offer(reserves, now);
         link.sayOk();
         link.out.writeByte(own.spare());
         link.out.writeByte(own.own());

@@ -35,7 +35,13 @@ public final class Replication implements Closeable {
     private volatile boolean closed;
 
     /** What all the members of one coordinator use. */
-    record Shared(Membership seats, LogSizes settings, Transport transport, ThreadGroup threads, Semaphore copying) {}
+    record Shared(
+            Membership seats,
+            LogSizes settings,
+            Transport transport,
+            ThreadGroup threads,
+            Semaphore copying,
+            Arrears arrears) {}
 
     /**
      * Locks the folder, listens, and returns. The groups open their replicas and join their peers in the background.
@@ -97,7 +103,7 @@ public final class Replication implements Closeable {
             throw e;
         }
 
-        Shared shared = new Shared(seats, settings, transport, threads, new Semaphore(1, true));
+        Shared shared = new Shared(seats, settings, transport, threads, new Semaphore(1, true), new Arrears());
         groups.forEach((name, type) ->
                 members.put(name, new GroupMember(name, members.size() % seats.count(), type, root, shared)));
         transport.serve(new Dispatch());

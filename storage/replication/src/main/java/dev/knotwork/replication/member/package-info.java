@@ -7,8 +7,8 @@
  * small file within 0.6 seconds. An error that nothing expected halts the process with status 70.
  *
  * <p>A group writes a checkpoint every 64 MB or 25,000 entries, within 20 seconds of a change, and at a clean stop. Its
- * log is about 130 MB while all members keep up, and about 256 MB or 100,000 entries while one lags. A member that
- * needs entries which have gone copies the leader's checkpoint into {@code GROUP.incoming}, one group at a time. It
+ * log is about 130 MB while all members keep up, and about 256 MB or 100,000 entries while one lags. For a holder it
+ * may be 1 GB, as long as that is enough. A member that needs entries which have gone copies the leader's checkpoint into {@code GROUP.incoming}, one group at a time. It
  * keeps its old state until then, so it needs room for one more shard.
  */
 @NullMarked

@@ -79,6 +79,8 @@ final class Admission {
         this.random = random;
         this.onRestart = onRestart;
         patientUntil = local.now() + patienceMillis;
+        // It may have caught up just before it stopped, and the peers' reports are about to raise its floor.
+        noteIfRecovered();
         reincarnate();
     }
 
@@ -133,12 +135,19 @@ final class Admission {
             lowerFloorIfNobodyHoldsIt();
         }
         boolean belowFloor = !local.log.last().reaches(local.state().floor());
-        if (admitted && !belowFloor && local.state().standing() == Standing.RECOVERING) {
-            local.save(local.state().admittedTo(local.state().cluster(), Standing.INTACT));
+        if (admitted) {
+            noteIfRecovered();
         }
         if ((!admitted || (leaderless && belowFloor)) && now >= askAt && local.isAllSynced()) {
             askAt = now + Timing.SURVEY_MILLIS;
             local.others.forEach(seat -> local.send(seat, new Message.Survey()));
+        }
+    }
+
+    private void noteIfRecovered() {
+        HardState state = local.state();
+        if (state.standing() == Standing.RECOVERING && local.log.last().reaches(state.floor())) {
+            local.save(state.admittedTo(state.cluster(), Standing.INTACT));
         }
     }
 

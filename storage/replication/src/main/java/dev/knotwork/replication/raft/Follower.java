@@ -8,6 +8,9 @@ final class Follower {
     final int leader;
     long heardAt;
 
+    /** What the leader has committed, whether or not it is here. */
+    long leadersCommit;
+
     private final Local local;
     private long matched;
     private long acknowledged;
@@ -24,6 +27,7 @@ final class Follower {
 
     void receive(Append append, boolean resting) {
         heardAt = local.now();
+        leadersCommit = append.commit();
         RaftLog log = local.log;
         long previous = append.previous().index();
         if (contradictsCommitted(append)) {

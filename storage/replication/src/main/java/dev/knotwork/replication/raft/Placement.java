@@ -38,15 +38,19 @@ public record Placement(int members, int preferred, int holders, long witnessByt
     }
 
     public boolean isHolder(int seat) {
-        return turn(seat) < holders;
+        return Math.floorMod(seat - preferred, members) < holders;
     }
 
     boolean hasWitnesses() {
         return holders < members;
     }
 
-    /** A seat's place in the order in which members stand for election. */
+    /**
+     * A seat's place in the order in which members stand for election. After the preferred one come the other holders, from the
+     * last. From the first, two lost neighbours would leave all their leads and the control group's to one machine.
+     */
     int turn(int seat) {
-        return Math.floorMod(seat - preferred, members);
+        int place = Math.floorMod(seat - preferred, members);
+        return place == 0 || place >= holders ? place : holders - place;
     }
 }

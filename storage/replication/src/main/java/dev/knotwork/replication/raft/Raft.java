@@ -302,6 +302,13 @@ public final class Raft {
                 : isAdmitted() && reachesFloor(local.log.position(local.applied));
     }
 
+    /** How far a member that keeps up will soon have applied the log. There is no telling without a leader. */
+    public OptionalLong soonApplied() {
+        return leader() == NOBODY
+                ? OptionalLong.empty()
+                : OptionalLong.of(following == null || local.witness ? local.applied : following.leadersCommit);
+    }
+
     /** Whether a majority belongs to another cluster. */
     public boolean isMostlyForeign() {
         return admission.isMostlyForeign();

@@ -67,6 +67,11 @@ final class Coordinators implements AutoCloseable {
     /** If it is not 0, the first group has witnesses, which copy the state once they hold so much. */
     long witnessBytes;
 
+    /** See {@link Ledger#disk}. It is for the ledgers of the first group that open from now on. */
+    volatile CompletableFuture<?> nextDisk = CompletableFuture.completedFuture(null);
+
+    long holderBytes = KEPT_BYTES;
+
     GroupType.Checks checks = Ledger::checks;
 
     private final Path root;
@@ -114,6 +119,7 @@ final class Coordinators implements AutoCloseable {
                     throw new IOException("No space left on device");
                 }
                 Ledger ledger = new Ledger(dir, group);
+                ledger.disk = nextDisk;
                 ledgers.put(seat, ledger);
                 return ledger;
             };
@@ -135,6 +141,7 @@ final class Coordinators implements AutoCloseable {
                     SEGMENT_BYTES,
                     CHECKPOINT_BYTES,
                     KEPT_BYTES,
+                    holderBytes,
                     witnessBytes,
                     1000,
                     LogFiles.Sync.DISK,

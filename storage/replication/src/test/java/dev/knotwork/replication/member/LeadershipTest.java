@@ -105,6 +105,34 @@ class LeadershipTest {
     }
 
     @Test
+    void aMachineIsHandedNoLeadBackWhileAnotherOfItsGroupsIsBehind() throws IOException {
+        try (Coordinators cluster = new Coordinators(root, 3, 2)) {
+            cluster.start(0, 1, 2);
+            await().until(() -> cluster.ledger(0) != null && cluster.ledger(0).leading);
+            cluster.append(5);
+            cluster.awaitAgreement();
+            await().until(() -> IntStream.range(0, 3)
+                    .allMatch(seat -> cluster.status(seat, 1).applied() > 0));
+            cluster.stop(1);
+            cluster.append(5);
+            CompletableFuture<?> disk = new CompletableFuture<>();
+            cluster.nextDisk = disk;
+            try {
+                cluster.start(1);
+                await().during(Duration.ofMillis(4L * Timing.ELECTION_MAX_MILLIS))
+                        .failFast(() -> cluster.addresses
+                                .get(1)
+                                .equals(cluster.status(1, 1).leader()))
+                        .until(() -> true);
+            } finally {
+                disk.complete(null);
+            }
+            await().until(() ->
+                    cluster.addresses.get(1).equals(cluster.status(1, 1).leader()));
+        }
+    }
+
+    @Test
     void aLeaderThatHearsNoRepliesStepsDownThoughAppendsKeepComing() throws IOException {
         try (Coordinators cluster = new Coordinators(root, 3, 1);
                 Relay toLeader = new Relay(cluster, 0)) {

@@ -51,6 +51,26 @@ class WitnessTest {
     }
 
     @Test
+    void theLogIsKeptLongerForAHolderThatIsAwayButNotForEver() throws IOException {
+        cluster = new Coordinators(root, 5, 1);
+        cluster.holderBytes = 2L * PAST_THE_LOG * Ledger.ENTRY_BYTES;
+        cluster.witnessBytes = NEVER_COPIES;
+        cluster.start(0, 1, 2, 3, 4);
+        cluster.append(5);
+        cluster.awaitAgreement();
+        await().until(() -> cluster.ledger(0).leading);
+        cluster.append(5);
+        Path first = cluster.segments(0).getFirst();
+
+        cluster.crash(2);
+        cluster.append(PAST_THE_LOG);
+        assertThat(first).exists();
+
+        cluster.append(3 * PAST_THE_LOG);
+        assertThat(cluster.segments(0)).hasSizeLessThan(3 * Coordinators.KEPT_BYTES / Coordinators.SEGMENT_BYTES);
+    }
+
+    @Test
     void twoHoldersThatLoseTheirDisksCopyTheThird() throws IOException {
         start(NEVER_COPIES);
         awaitHeadersAlone();
