@@ -425,3 +425,8 @@ In a third run, a third of the workers had each size of window, and all their sl
 A narrower window gains no rate, so we left it. The analysts' median was 0.7 s in that run, against 1.05.
 Nice slots gain about 3%. We did not build that: a program's threads and processes would inherit it, and a worker would lose to any other process on its machine.
 The three runs took 32 core-hours.
+
+## The thirteenth question
+
+With that cliff gone, [a cheaper cut](the-cut.md), a thread for a worker's socket and [a control leader that does not stand still](a-small-calls-path.md), what do the night, its cut and the analysts come to?
+Does a witness that stands in for a slow holder pay? And is it the workers' caches that [ten runs](ten-runs.md) outgrow? Four stripes are the fewest that spare the control leader's machine, as the night's cluster does.
