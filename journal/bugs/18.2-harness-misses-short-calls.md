@@ -22,4 +22,16 @@ Both ran on four busy cores, where P4 broke in both, even before the first fault
 | `ClusterMapTest` | It has a gated case beside its sleeping one, which [found a hang](withdrawn-lambda-keeps-slot.md). |
 | Eleven classes with a deadline or an exact count | They have cores of their own, in the `timed` stage. No assertion changed. `HalfMadeCachesTest` keeps its sleeps. |
 
-**Not done.** `follower-keeps-loser` was not tried with the tokens. `--drives` was not run, with or without its plants, and neither was `--full`.
+## A follower that keeps a loser
+
+Three things kept the harness from catching `follower-keeps-loser`.
+
+| Obstacle | What we did |
+| --- | --- |
+| By reading, the plant changed no answer. A leader turns a late commit away before its store sees it, and a table that has two records for a key gives the first. | The plant now also lifts those two guards. The leader's store still drops the loser, so only followers are wrong. `ShardReplicaTest` covers the plant's old line by itself. |
+| Only leaders answered the re-reads, and a follower that restarts can decide again which values lost. | After `belated-value`, everything is read while each two coordinators in turn are frozen. Workers and hubs are restarted first, for their caches. |
+| With those two, the plant was still missed, for 6,415 results. The belated call was a first answer, whose callers read a second key that has only the winner. So the fault had shown a second value only where it hit a token by chance. | It is now an ordinary function, wherever tokens are. |
+
+The next run broke P2 for all three belated calls and one block of tokens. Without the plant, P1 to P3 held for 5,625 results. All three ran on four busy cores, where P4 broke each time, from before the first fault.
+
+**Not done.** `--drives` was not run, with or without its plants, and neither was `--full`.

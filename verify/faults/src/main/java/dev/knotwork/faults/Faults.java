@@ -233,6 +233,10 @@ public final class Faults implements Callable<Integer> {
             nodes.requireRunning();
             System.out.println("Reading everything again, and once more after a restart of all nodes.");
             Reread.all(nodes.target(), record);
+            if (round.contains(Fault.BELATED_VALUE) && !withUpkeep) {
+                System.out.println("Before that restart, the followers answer too.");
+                injector.readFromFollowers(record);
+            }
             nodes.killAll();
             nodes.restart();
             Reread.all(nodes.target(), record);

@@ -9,6 +9,7 @@ import static dev.knotwork.faults.record.Event.Type.PAUSED;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.cli.local.LocalNode;
 import dev.knotwork.faults.load.Load;
+import dev.knotwork.faults.load.Reread;
 import dev.knotwork.faults.record.Event;
 import dev.knotwork.faults.workload.Quarry;
 import dev.knotwork.protocol.Status;
@@ -170,6 +171,29 @@ public final class Injector {
         // its own.
         kill(fault, hub, LOST);
         nodes.signal("CONT", worker);
+    }
+
+    /**
+     * Reads while each two coordinators in turn are frozen, so that every shard's followers answer. None is restarted, since one that
+     * replays its log decides again which values have lost. The other nodes are, to empty their caches.
+     */
+    public void readFromFollowers(Path record) throws IOException, InterruptedException {
+        for (List<LocalNode> pair : stripes(nodes.target().status()).stream()
+                .flatMap(stripe -> stripe.stream().gather(Gatherers.windowFixed(2)))
+                .toList()) {
+            nodes.end(
+                    "KILL",
+                    Stream.concat(nodes.running("worker").stream(), nodes.running("hub").stream())
+                            .toList());
+            nodes.restart();
+            nodes.signal("STOP", pair);
+            try {
+                Reread.all(nodes.target(), record);
+            } finally {
+                nodes.signal("CONT", pair);
+            }
+            nodes.restart();
+        }
     }
 
     private void freeze(Fault fault, List<LocalNode> victims, Duration time) throws IOException, InterruptedException {

@@ -81,6 +81,7 @@ public final class Load implements AutoCloseable {
     private final AtomicLong steps = new AtomicLong();
     private final AtomicLong holds = new AtomicLong();
     private final AtomicLong singles = new AtomicLong();
+    private boolean hasTokens;
 
     private Load(Target target, Path dir, int slots) {
         this.target = target;
@@ -149,6 +150,7 @@ public final class Load implements AutoCloseable {
 
     /** Adds short calls that draw. They are no first answers, so no {@code forget} may cut through the load. */
     public void addTokens() {
+        hasTokens = true;
         AtomicLong requests = new AtomicLong();
         for (int i = 0; i < CLIENTS; i++) {
             Client client = clients.get(i);
@@ -194,7 +196,7 @@ public final class Load implements AutoCloseable {
 
     /** Asks for a call that runs until it is released, with no crowd. */
     public Quarry startBelated() throws IOException {
-        return start(Quarry.create(world, Kind.BELATED));
+        return start(Quarry.create(world, hasTokens ? Kind.BELATED_TOKEN : Kind.BELATED));
     }
 
     private Quarry start(Quarry quarry) {

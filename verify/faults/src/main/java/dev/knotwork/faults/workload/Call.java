@@ -61,7 +61,9 @@ public record Call(Kind kind, long id) {
         /** Runs with a crowd attached until it is {@linkplain Quarry#release released}, while its workers are killed. */
         QUARRY,
         /** The same with no crowd. It ends while its worker is out of reach, which offers the value after another is saved. */
-        BELATED
+        BELATED,
+        /** The same in an ordinary function. A first answer is read through a second key, which would hide a later value. */
+        BELATED_TOKEN
     }
 
     public static final int RING = 3;
@@ -125,7 +127,20 @@ public record Call(Kind kind, long id) {
         return switch (kind) {
             case DRAW, THROW, BLOB, REF, ECHO, PARENT, TREE, INPUT, SHARE, HOLD, RELAY, FLAKY, GUARD, QUERY -> true;
             case BOOK -> !Trades.startsChildProcess(id);
-            case LOOP, RANGE, TOKENS, LATE, HUGE, FLOOD, CYCLE, HALT, DEEP, HOT, CROWD, QUARRY, BELATED -> false;
+            case LOOP,
+                    RANGE,
+                    TOKENS,
+                    LATE,
+                    HUGE,
+                    FLOOD,
+                    CYCLE,
+                    HALT,
+                    DEEP,
+                    HOT,
+                    CROWD,
+                    QUARRY,
+                    BELATED,
+                    BELATED_TOKEN -> false;
         };
     }
 

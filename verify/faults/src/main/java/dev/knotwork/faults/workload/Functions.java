@@ -56,6 +56,7 @@ public final class Functions {
             case LOOP -> Loops.outer(world.salt() + call.id());
             case RANGE -> Loops.range(world.salt() + call.id());
             case TOKENS -> Tokens.block(world, call);
+            case BELATED_TOKEN -> Tokens.belated(world, call);
             case LATE -> late(world.salt(), call.id());
             case BOOK -> Trades.book(world.salt(), true, call.id());
             case QUERY -> query(world, call);

@@ -1,6 +1,7 @@
 package dev.knotwork.faults.workload;
 
 import static dev.knotwork.faults.record.Event.Type.MADE;
+import static dev.knotwork.faults.record.Event.Type.STARTED;
 
 import dev.knotwork.Knot;
 import dev.knotwork.Knotwork;
@@ -31,6 +32,15 @@ final class Tokens {
     @Knot
     static long draw(long number) {
         return seal(number, Recorder.random());
+    }
+
+    @Knot
+    static int belated(World world, Call call) {
+        world.recorder().add(STARTED, 0, "", call.name(), "");
+        new Quarry(world, call).run();
+        int random = Recorder.random();
+        world.recorder().add(MADE, 0, "", call.name(), Functions.describe(random));
+        return random;
     }
 
     /** The lower half says which call drew the upper. */
