@@ -37,6 +37,10 @@ final class Clocks implements Readings.Judge {
     private static final Pattern DATES = Pattern.compile(
             "java\\.(time\\..*|util\\.(Date|.*Calendar|Properties))|sun\\.security\\.x509\\.X509CertImpl");
 
+    /** So does what these read, whatever part of the JDK has called them. */
+    private static final List<String> DATERS = List.of(
+            "com.sun.org.apache.xalan.internal.lib.ExsltDatetime", "java.net.HttpCookie", "java.rmi.server.UID");
+
     /** Their chance blinds a calculation, or serves a file or a connection that is judged as such. */
     private static final List<String> JDKS_OWN_CHANCE = List.of(
             "java.io.File$TempDirectory",
@@ -96,7 +100,7 @@ final class Clocks implements Readings.Judge {
             checkYear(asker, true);
         } else if (parts instanceof Integer left && (left & Inputs.WHOLE_DAY) == 0) {
             judge(Use.CLOCK, "reads the time of day that a Calendar keeps from the clock until clear() is called");
-        } else if (source == Source.TODAY || asker.isDirect(DATES.asMatchPredicate())) {
+        } else if (source == Source.TODAY || asker.isDirect(DATES.asMatchPredicate()) || asker.isThrough(DATERS)) {
             judge(Use.CLOCK, READS_DATE);
         }
         return PROCEED;

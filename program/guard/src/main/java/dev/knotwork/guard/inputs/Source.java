@@ -223,7 +223,9 @@ public enum Source {
             "java/time/Clock.currentInstant",
             "java/time/Clock$SystemClock.millis",
             "java/time/Clock$SystemInstantSource.millis",
-            "java/util/Date.<init>()"),
+            "java/util/Date.<init>()",
+            "java/net/HttpCookie.expiryDate2DeltaSeconds",
+            "java/rmi/server/UID.<init>()"),
 
     /** A {@code Calendar} is used while a part of it is still what it took from the clock. */
     TODAY(),
