@@ -15,6 +15,36 @@ class ClientLibraryConstantsIT extends OnSharedCluster {
     private static final Path WITH_STRATA = Path.of("../../examples/swaps/target/swaps.jar");
 
     @Test
+    void aNameThatOnlyALibraryLooksUpIsNotRegisteredUnseen() throws Exception {
+        String libraries =
+                CLIENT + File.pathSeparator + WITH_STRATA.toAbsolutePath().normalize();
+        UserProgram program = UserProgram.compile("Main", """
+        import com.opengamma.strata.product.AttributeType;
+        import dev.knotwork.*;
+
+        public class Main {
+            @Knot static String loaded(String name) {
+                return org.joda.convert.StringConvert.INSTANCE.convertFromString(AttributeType.class, name).getName();
+            }
+
+            public static void main(String[] args) {
+                AttributeType.registerInstance("desk", String.class, "book");
+                try (Cluster cluster = Cluster.connect()) {
+                    System.out.print(cluster.call(() -> loaded("book")));
+                }
+            }
+        }
+        """, libraries);
+
+        Command.Result result = Command.java(
+                        cluster.environment(), "-cp", program.jar() + File.pathSeparator + libraries, "Main")
+                .await();
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("AttributeType.INSTANCES");
+    }
+
+    @Test
     void nobodyChoosesAnEntryOfStratasTablesThatAFunctionCouldShow() throws Exception {
         String libraries =
                 CLIENT + File.pathSeparator + WITH_STRATA.toAbsolutePath().normalize();

@@ -218,13 +218,19 @@ final class Exempt {
         });
     }
 
-    /** @param method such as {@code org.lib.Table.rows} */
+    /**
+     * Whether they call it, or what finds it by a name.
+     *
+     * @param method such as {@code org.lib.Table.rows}
+     */
     boolean isNamedByAuthors(String method) {
         return namedMethods.computeIfAbsent(
                 method,
                 _ -> catalog.isKeptAsTrue(
                         "the authors name " + method,
-                        () -> authorsCalls().stream().map(StaticReads::nameOf).anyMatch(method::equals)));
+                        () -> authorsCalls().stream()
+                                .map(StaticReads::nameOf)
+                                .anyMatch(call -> call.equals(method) || StrataTables.mayLeadTo(call, method))));
     }
 
     /** Whether the authors' code gives any generator a seed after it was made. */

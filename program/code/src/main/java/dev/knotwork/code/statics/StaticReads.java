@@ -60,8 +60,10 @@ public final class StaticReads {
     }
 
     private static List<Symbol> withLibraries(Catalog catalog, Symbol function) {
-        List<Symbol> named = namedBy(catalog, function);
         Reach reach = reachOf(catalog, function);
+        List<Symbol> named = Stream.concat(namedBy(catalog, function).stream(), StrataTables.lookedUpBy(catalog, reach))
+                .distinct()
+                .toList();
         if (!reach.callsLibraries() || !leadsToLibrary(catalog, function)) {
             return named;
         }
@@ -79,6 +81,9 @@ public final class StaticReads {
     static Set<Symbol> from(Catalog catalog, List<MethodModel> methods, boolean takesAnything, boolean inLibraries) {
         Reach reach = Foresight.from(catalog, methods, takesAnything);
         Set<Symbol> found = new LinkedHashSet<>(all(catalog, reach));
+        if (inLibraries) {
+            StrataTables.lookedUpBy(catalog, reach).forEach(found::add);
+        }
         if (inLibraries && reach.callsLibraries()) {
             Catalog reading = catalog.readingLibraries();
             found.addAll(all(reading, Foresight.from(reading, methods, takesAnything)));
@@ -167,6 +172,7 @@ public final class StaticReads {
             }
         });
         addReflected(catalog, reach, found);
+
         return List.copyOf(found);
     }
 
