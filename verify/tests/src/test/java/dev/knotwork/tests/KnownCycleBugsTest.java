@@ -6,11 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** The cycles of a library's initializers that no check finds. */
+/** The cycles of a library's initializers that are hard to find. */
 class KnownCycleBugsTest extends OnSharedCluster {
     @Test
     @KnownBug("12.10")
-    void aCycleThatClosesThroughAStoredObjectHasPlainJavasValues() throws Exception {
+    void aCycleThatClosesThroughReflectionHasPlainJavasValues() throws Exception {
+        showsOtherThan("110 100", enteredFromBothEnds("byName(B.class, \"Y\")", "byName(A.class, \"X\")"));
+    }
+
+    @Test
+    void oneThatClosesThroughAStoredObjectIsRefused() throws Exception {
+        Command.Result result = enteredFromBothEnds("read(OF_B)", "read(OF_A)").await();
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("org.vendor.Rates$");
+    }
+
+    /** An earlier run has entered it at the other end, or has been refused. */
+    private Command enteredFromBothEnds(String y, String x) throws Exception {
         UserProgram library = UserProgram.ofSource("org.vendor.Rates", """
                 package org.vendor;
                 public class Rates {
@@ -19,19 +32,21 @@ class KnownCycleBugsTest extends OnSharedCluster {
                     static class OfB implements Source { public int get() { return B.Y; } }
                     static final Source OF_A = new OfA(), OF_B = new OfB();
                     static int read(Source source) { return source.get(); }
-                    static class A { static final int X = read(OF_B) + 10; }
-                    static class B { static final int Y = read(OF_A) + 100; }
+                    static int byName(Class<?> type, String field) {
+                        try { return type.getDeclaredField(field).getInt(null); } catch (Exception e) { throw new Error(e); }
+                    }
+                    static class A { static final int X = %s + 10; }
+                    static class B { static final int Y = %s + 100; }
                     public static int x() { return A.X; }
                     public static int y() { return B.Y; }
                 }
-                """);
+                """.formatted(y, x));
         UserProgram program = program(library, """
                 @Knot static int x() { return org.vendor.Rates.x(); }
                 @Knot static int y() { return org.vendor.Rates.y(); }
                 public static void main(String[] args) { System.out.print(args.length > 0 ? y() : x() + " " + y()); }
                 """);
-        assertThat(cluster.knotwork("run", program.jar(), "y").await().output()).isEqualTo("110");
-
-        showsOtherThan("110 100", cluster.knotwork("run", program.jar()));
+        var _ = cluster.knotwork("run", program.jar(), "y").await();
+        return cluster.knotwork("run", program.jar());
     }
 }

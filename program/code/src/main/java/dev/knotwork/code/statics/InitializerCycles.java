@@ -49,7 +49,7 @@ final class InitializerCycles {
 
     /**
      * @param inLibraries whether to walk libraries too. Calls then lead only to the overrides and lambdas that the same
-     *     initializer has made, since a guess at all others takes minutes, and finds cycles that never run.
+     *     initializer has made or has read from a static field, since a guess at all others takes minutes, and finds cycles that never run.
      */
     InitializerCycles(Catalog catalog, boolean inLibraries) {
         this.inLibraries = inLibraries;
@@ -121,12 +121,19 @@ final class InitializerCycles {
      *
      * @param borrowed the fields of unfinished classes that it has read since it last set one of its own
      */
-    private record Running(String type, Set<Symbol> methods, Set<Symbol> borrowed, Callables made) {}
+    private record Running(
+            String type, Set<Symbol> methods, Set<Symbol> borrowed, Callables made, Callables unstored) {}
 
     /** The classes of the objects, and the lambdas, that a call may lead to. */
-    private record Callables(Set<String> types, List<Lambda> lambdas) {
+    private record Callables(Set<String> types, Set<Lambda> lambdas) {
         Callables() {
-            this(new LinkedHashSet<>(), new ArrayList<>());
+            this(new LinkedHashSet<>(), new LinkedHashSet<>());
+        }
+
+        /** Returns whether it has gained any. */
+        boolean add(Callables more) {
+            boolean hasMoreTypes = types.addAll(more.types);
+            return lambdas.addAll(more.lambdas) || hasMoreTypes;
         }
     }
 
@@ -144,10 +151,17 @@ final class InitializerCycles {
         private final Map<Symbol, Set<Symbol>> derived = new HashMap<>();
         private final Callables madeByAny = new Callables();
 
+        /** What each static field may hold: all that its initializer has made since it set the one before. */
+        private final Map<Symbol, Callables> held = new HashMap<>();
+
         void start(String type) {
             if (isWalked.test(type) && started.add(type)) {
-                running.add(
-                        new Running(type, new HashSet<>(), new HashSet<>(), inLibraries ? new Callables() : madeByAny));
+                running.add(new Running(
+                        type,
+                        new HashSet<>(),
+                        new HashSet<>(),
+                        inLibraries ? new Callables() : madeByAny,
+                        new Callables()));
                 start(catalog.classes.header(type).superclass());
                 run(catalog.classes.declared(type, CLASS_INIT_NAME, "()V"));
                 running.removeLast();
@@ -176,11 +190,13 @@ final class InitializerCycles {
                     case FieldInstruction access -> table = access(access, table);
                     case NewObjectInstruction object -> {
                         running.getLast().made.types.add(object.className().asInternalName());
+                        running.getLast().unstored.types.add(object.className().asInternalName());
                         start(object.className().asInternalName());
                     }
                     case InvokeDynamicInstruction site -> {
                         fresh = Lambda.of(site);
                         Stream.ofNullable(fresh).forEach(running.getLast().made.lambdas::add);
+                        Stream.ofNullable(fresh).forEach(running.getLast().unstored.lambdas::add);
                     }
                     case InvokeInstruction call -> {
                         Symbol callee = Symbol.of(call.method());
@@ -212,6 +228,9 @@ final class InitializerCycles {
             }
             Symbol field = Symbol.of(declared);
             start(field.owner());
+            if (inLibraries) {
+                followObjects(field, isRead);
+            }
             if (!field.owner().equals(running.getLast().type)) {
                 if (isRead
                         && !onlyReports(field)
@@ -225,6 +244,18 @@ final class InitializerCycles {
                 return null;
             }
             return table == null && field.descriptor().matches("\\[.*|Ljava/util/.*") ? field : table;
+        }
+
+        private void followObjects(Symbol field, boolean isRead) {
+            Running inner = running.getLast();
+            if (!isRead) {
+                held.computeIfAbsent(field, _ -> new Callables()).add(inner.unstored);
+                inner.unstored.types.clear();
+                inner.unstored.lambdas.clear();
+            } else if (held.containsKey(field)
+                    && !LibraryCycles.SOUND.matcher(field.owner()).matches()) {
+                inner.made.add(held.get(field));
+            }
         }
 
         private void write(Symbol field) {

@@ -22,7 +22,7 @@ final class LibraryCycles {
      * Kotlin's coroutines lies on a branch for a user interface's main thread. Tablesaw's default parsers may lack
      * their column type, which parsing does not use.
      */
-    private static final Pattern SOUND =
+    static final Pattern SOUND =
             Pattern.compile(".*(org/joda/time/chrono|com/google/protobuf|kotlinx/coroutines(/scheduling)?"
                     + "|tech/tablesaw/columns/\\w+)/[^/]+");
 
