@@ -12,7 +12,7 @@
 | A later run, or a client's function, had other countries and attributes than plain Java. | Strata's tables were trusted by name. | `ShownCaches`, `StrataTables` | `ClientLibraryConstantsIT` |
 | A corrected model that a pricer opened by `dlopen` gave its old price. | Only what `ldd` names was followed. | `OpenedLibraries` | `NativeLibrariesTest` |
 
-**Two sound forms are refused too.** One is a run in which every call binds the same scoped value. The other is a first answer with a shared cache whose entries no later run would happen to ask for, which nobody knows when it is saved. Saving a wrapped collection empty, in first answers only, would run that one rightly, and has not been tried.
+**A sound form is refused too:** a run in which every call binds the same scoped value. A first answer with a shared cache was another. A synchronized collection in one is now saved empty, as a plain one always was, and only an array or a library's cache is refused. `LeftByOtherRunsTest` expected the refusal for a synchronized map. It now expects an empty map there, and the refusal for an array.
 
 **A test that changed.** `LibrariesOfVersionsTest` had a function close a library's static pool and initialize a class under a scoped value, to show that the next version saw neither. Both are now refused, which `LeftByOtherRunsTest` checks, so they have left that test.
 

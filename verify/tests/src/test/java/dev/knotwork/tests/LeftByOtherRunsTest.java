@@ -93,15 +93,22 @@ class LeftByOtherRunsTest extends OnSharedCluster {
                     Shared.FLOWS.put("a", 1);
                     return new Pricer(Shared.FLOWS);
                 }
+                static class Grid {
+                    @Cache static final int[] SHARED = new int[1];
+                    @Cache final int[] held = SHARED;
+                }
+                @Knot(acceptFirstAnswer = true) static Grid array(String dir) { return new Grid(); }
                 public static void main(String[] args) throws Exception {
                     show(() -> own(args[0]).held);
                     show(() -> sharing(args[0]).held);
+                    show(() -> array(args[0]).held);
                 }
                 """);
 
         assertThat(cluster.run(program, dir).lines())
                 .satisfiesExactly(
                         line -> assertThat(line).isEqualTo("{a=1}"),
-                        line -> assertThat(line).contains("Main.sharing", "has a filled @Cache field"));
+                        line -> assertThat(line).isEqualTo("{}"),
+                        line -> assertThat(line).contains("Main.array", "has a filled @Cache field"));
     }
 }

@@ -5,9 +5,13 @@ import dev.knotwork.values.form.FieldLayout.Entry;
 import dev.knotwork.values.form.FieldLayout.Role;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +70,31 @@ final class FieldContents {
                             default -> false;
                         });
         if (!isEmpty && (out.isOutcome || out.isContent)) {
+            Object empty = out.isOutcome && values.statics.mustEmptyCaches() ? emptyWrapperLike(cache) : null;
+            if (empty != null) {
+                return empty;
+            }
             values.statics.copyingFilledCache();
         }
         return cache;
+    }
+
+    /** Null unless it is a synchronized wrapper of a collection that can be emptied. Keys have such wrappers' entries, so only results may lose them. */
+    private static @Nullable Object emptyWrapperLike(@Nullable Object cache) {
+        if (cache == null || !cache.getClass().getName().startsWith("java.util.Collections$Synchronized")) {
+            return null;
+        }
+        Object inner = Views.backing(cache);
+        Object empty = FieldLayout.emptied(inner);
+        Object wrapper = switch (empty == inner ? null : empty) {
+            case NavigableMap<?, ?> map when cache instanceof NavigableMap -> Collections.synchronizedNavigableMap(map);
+            case SortedMap<?, ?> map when cache instanceof SortedMap -> Collections.synchronizedSortedMap(map);
+            case Map<?, ?> map -> Collections.synchronizedMap(map);
+            case Set<?> set -> Collections.synchronizedSet(set);
+            case List<?> list -> Collections.synchronizedList(list);
+            case null, default -> null;
+        };
+        return wrapper != null && wrapper.getClass() == cache.getClass() ? wrapper : null;
     }
 
     /** A cache that cannot be emptied is copied whole, but a function may fill it all the same. */

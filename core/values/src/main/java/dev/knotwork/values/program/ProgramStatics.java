@@ -53,6 +53,11 @@ public interface ProgramStatics {
     /** Tells that an outcome or a content is being given a declared cache with all that it holds, since that cannot be emptied. */
     default void copyingFilledCache() {}
 
+    /** Whether such a cache would go into a first answer, and may hold what other calls have cached. */
+    default boolean mustEmptyCaches() {
+        return false;
+    }
+
     /** Has the barrier, if there is one, refuse every later change to a part of a {@code Ref}'s content. */
     default void freeze(@Nullable Object content) {}
 

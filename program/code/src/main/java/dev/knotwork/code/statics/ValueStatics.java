@@ -148,12 +148,23 @@ public final class ValueStatics implements ProgramStatics {
         RunningCall call = Machine.callIn(loader);
         String routine = call == null ? null : call.routineName();
         CallInputs inputs = call == null ? null : call.inputs();
-        if (routine != null && inputs != null && loader instanceof GuardedLoader guarded) {
-            StaticState shared = guarded.staticState();
-            boolean byRef = shared.hasCacheInRef && staticCaches.mayOpenRefs(routine);
-            boolean byField = staticCaches.areReachedBy(routine);
-            inputs.copyingFilledCache(byRef || byField, byRef || (byField && shared.hasStaticCache));
+        if (routine != null && inputs != null) {
+            boolean isLive = reachesLiveCache(routine);
+            inputs.copyingFilledCache(isLive || staticCaches.areReachedBy(routine), isLive);
         }
+    }
+
+    @Override
+    public boolean mustEmptyCaches() {
+        RunningCall call = Machine.callIn(loader);
+        String routine = call == null || !call.acceptsFirstAnswer() ? null : call.routineName();
+        return routine != null && reachesLiveCache(routine);
+    }
+
+    private boolean reachesLiveCache(String routine) {
+        return loader instanceof GuardedLoader guarded
+                && ((guarded.staticState().hasCacheInRef && staticCaches.mayOpenRefs(routine))
+                        || (guarded.staticState().hasStaticCache && staticCaches.areReachedBy(routine)));
     }
 
     @Override
