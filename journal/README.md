@@ -68,6 +68,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 | [often-lost-parents](often-lost-parents.md), [using-a-notice](using-a-notice.md), [early-refusal](early-refusal.md) | A child process looks ahead, a stopping worker's calls get second copies, and dealt calls count as waiting. | Yes |
 | [forgetting-a-night](forgetting-a-night.md) | A durable job on all shards at once, which drops files unread | Yes |
 | [explaining-runs](explaining-runs.md), [truthful-page](truthful-page.md), [pandas](pandas.md) | Records that age with their results, a page that says what it does not know, and frames | Yes |
+| [variables-that-are-not-sent](variables-that-are-not-sent.md) | Refuse a process that could read a variable which the worker lacks | Yes |
 | [what-runs-share](what-runs-share.md) | Refuse what would make a loaded program depend on who came first | Yes |
 | [native-methods-wrapped](native-methods-wrapped.md), [what-the-contract-left](what-the-contract-left.md) | A native method reports for itself, and six wrong answers stay. | Yes |
 

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.knotwork.code.inputs.CommandText;
+import dev.knotwork.code.inputs.LostVariables;
 import dev.knotwork.code.inputs.Variables;
 import dev.knotwork.code.library.CodeCache;
 import dev.knotwork.code.library.Libraries;
@@ -24,9 +25,9 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,6 +70,7 @@ public final class HomeGuard implements Inputs.Handler {
     }
 
     private final Home home;
+    private final LostVariables lost;
     private final Path attempt;
     private final Path cache = CodeCache.shared().root();
     private final Path work = Path.of("").toAbsolutePath();
@@ -85,6 +87,7 @@ public final class HomeGuard implements Inputs.Handler {
     private HomeGuard(Home home, Path attempt) {
         this.attempt = attempt;
         this.home = home;
+        this.lost = Variables.standFor(Objects.requireNonNullElse(home.variables(), Map.of()));
     }
 
     /** Where an attempt's folder has the {@link Home}. That of the stress model has none. */
@@ -101,7 +104,7 @@ public final class HomeGuard implements Inputs.Handler {
         if (Files.exists(fileIn(attempt))) {
             HomeGuard guard =
                     new HomeGuard(Parcel.JSON.readValue(fileIn(attempt).toFile(), Home.class), attempt);
-            Variables.standFor(guard.home.variables());
+
             // Loading a class opens a jar, so those that such a report needs are loaded now.
             guard.report(Source.READ_FILE.ordinal(), guard.work.toFile(), null);
             Inputs.install(guard);
@@ -119,12 +122,14 @@ public final class HomeGuard implements Inputs.Handler {
             }
         }
         if ((source == Source.VARIABLE || source == Source.VARIABLES)
-                && !Variables.lost().isEmpty()
+                && !lost.names().isEmpty()
                 && busy.add(Thread.currentThread())) {
             try {
-                if (isProgramAsking() && !isInProcessBuilder()) {
-                    if (source == Source.VARIABLES) {
-                        return checked(System.getenv());
+                if (isProgramAsking()) {
+                    if (first instanceof ProcessBuilder process) {
+                        return lost.viewOf(process, this::checkVariable);
+                    } else if (source == Source.VARIABLES) {
+                        return lost.view(this::checkVariable);
                     }
                     checkVariable(first);
                 }
@@ -162,8 +167,9 @@ public final class HomeGuard implements Inputs.Handler {
         CommandText.find(process, NAME_IN_SCRIPT)
                 .filter(name -> name.contains(".") || name.contains("/"))
                 .forEach(name -> checkNamed(base, name, name.endsWith("/")));
-        if (!Variables.lost().isEmpty()) {
-            Variables.namedBy(process).forEach(this::checkVariable);
+        List<String> read = lost.readBy(process);
+        if (!read.isEmpty() && isProgramAsking()) {
+            fail(LostVariables.deedOf(read), LostVariables.remedyFor(read));
         }
     }
 
@@ -188,37 +194,13 @@ public final class HomeGuard implements Inputs.Handler {
     }
 
     private void checkVariable(@Nullable Object name) {
-        if (name instanceof String && Variables.lost().contains(name)) {
+        if (name instanceof String && lost.names().contains(name)) {
             fail(
                     "reads the environment variable " + name,
                     "You have set it, and this worker does not have the same. Pass the value as an argument or with"
-                            + " --property, or submit without it.");
+                            + " --property, or submit without it. Code that reads them all needs `env -u "
+                            + String.join(" -u ", lost.names()) + "`.");
         }
-    }
-
-    /** The program's look-ups in the map of all variables are checked as single ones are. */
-    private Map<String, String> checked(Map<String, String> variables) {
-        return new AbstractMap<>() {
-            @Override
-            public @Nullable String get(Object name) {
-                checkVariable(name);
-                return variables.get(name);
-            }
-
-            @Override
-            public boolean containsKey(Object name) {
-                return get(name) != null;
-            }
-
-            @Override
-            public Set<Entry<String, String>> entrySet() {
-                return variables.entrySet();
-            }
-        };
-    }
-
-    private static boolean isInProcessBuilder() {
-        return STACK.walk(frames -> frames.anyMatch(frame -> frame.getDeclaringClass() == ProcessBuilder.class));
     }
 
     private static Use useOf(Source source, @Nullable Object how) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.knotwork.client.AssignedRun;
 import dev.knotwork.client.InheritedOptions;
+import dev.knotwork.code.inputs.Variables;
 import dev.knotwork.host.parcel.Destination;
 import dev.knotwork.host.parcel.FileListing;
 import dev.knotwork.host.parcel.Item;
@@ -57,6 +58,10 @@ final class MainProcess implements AutoCloseable {
         command.addAll(inputs.command());
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
         builder.environment().keySet().removeAll(InheritedOptions.VARIABLES);
+        Map<String, String> submitters = inputs.home().variables();
+        if (submitters != null) {
+            builder.environment().keySet().removeIf(name -> Variables.isChosen(name) && !submitters.containsKey(name));
+        }
         builder.environment().putAll(variables);
         builder.environment().put(AssignedRun.PASS, order.pass());
         // This locale has no country to show through where the submitter's has none, and allows any file name.

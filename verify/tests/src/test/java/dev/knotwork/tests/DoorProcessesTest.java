@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.knotwork.cli.local.Jvm;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A first answer does not keep what its process, its database or its disk gave only by a circumstance of the worker. */
@@ -34,6 +36,53 @@ class DoorProcessesTest extends OnSharedCluster {
 
         assertThat(result.out()).isEqualTo("in stressed\n");
         assertThat(result.err()).contains("may read the environment variable MARKET");
+    }
+
+    @Test
+    void norDoesOneThatReadsItByItself() throws Exception {
+        UserProgram program = Snippets.program("""
+        static String run(ProcessBuilder process) throws IOException { return "" + process.start().inputReader().lines().filter(line -> line.contains("stressed")).count(); }
+
+        @Knot(acceptFirstAnswer = true) static String stressed(String how) throws IOException {
+            ProcessBuilder env = new ProcessBuilder("env");
+            switch (how) {
+                case "plain" -> { return run(new ProcessBuilder("sh", "-c", "echo stressed | cat")); }
+                case "given" -> env.environment().put("MARKET", "stressed");
+                case "removed" -> env.environment().remove("MARKET");
+                case "cleared" -> env.environment().clear();
+                case "exec" -> { return Runtime.getRuntime().exec(new String[] {"env"}, new String[] {"A=1"}).inputReader().readLine(); }
+                case "names" -> { return "" + new TreeSet<>(System.getenv().keySet()).contains("MARKET"); }
+                        case "wrapped" -> { return "" + Collections.unmodifiableMap(System.getenv()).get("MARKET"); }
+                case "other" -> env.environment().put("DESK", "rates");
+                case "builder" -> { return env.environment().get("MARKET"); }
+                case "values" -> { return "" + new HashMap<>(System.getenv()).get("MARKET"); }
+                default -> {}
+            }
+            return run(env);
+        }
+
+        @Knot static String ordinary() { return "" + new ProcessBuilder().environment().get("HOME"); }
+
+        public static void main(String[] args) throws IOException {
+            for (String how : args) {
+                try {
+                    System.out.print((how.equals("ordinary") ? ordinary() : stressed(how)) + " ");
+                } catch (KnotworkException e) {
+                    System.out.print(e.getMessage().matches("(?s).*environment variable(s| MARKET).*") ? "refused " : e);
+                }
+            }
+        }
+        """);
+        List<Object> command =
+                new ArrayList<>(List.of("env", "MARKET=stressed", Jvm.commandNamed("run"), program.jar()));
+        command.addAll(List.of(
+                "plain given removed cleared exec names inherited other builder values wrapped ordinary".split(" ")));
+
+        assertThat(Command.start(cluster.environment(), command.toArray())
+                        .await()
+                        .output())
+                .isEqualToIgnoringWhitespace("1 1 0 0 A=1 true" + " refused".repeat(6));
+        assertThat(cluster.run(program, "inherited")).startsWith("0");
     }
 
     @Test

@@ -155,6 +155,19 @@ class NativeLibrariesTest extends OnSharedCluster {
     }
 
     @Test
+    void oneThatItOpensAndClosesServesOnlyItsRun() throws Exception {
+        Path model = build(dir, "shut", "int factor(void) { return 2; }");
+        String factor = "({ void *m = dlopen(\"" + model
+                + "\", RTLD_NOW); int f = ((int (*)(void)) dlsym(m, \"factor\"))(); dlclose(m); f; })";
+        Path library = build(dir, "pricer", "#include <dlfcn.h>\n" + PRICER.replace("FACTOR", factor), "-ldl");
+        assertThat(cluster.run(program, "jni", library)).isEqualTo("200");
+
+        build(dir, "shut", "int factor(void) { return 3; }");
+
+        assertThat(cluster.run(program, "jni", library)).isEqualTo("300");
+    }
+
+    @Test
     void aRunDoesNotGetTheLibraryThatAnotherHasLoaded() throws Exception {
         assertThat(cluster.run(program, "jni", build(dir, "old", PRICER.replace("FACTOR", "2"))))
                 .isEqualTo("200");

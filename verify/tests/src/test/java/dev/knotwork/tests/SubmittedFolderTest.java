@@ -53,6 +53,11 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "computed" -> new ProcessBuilder("sh", "-c", "cat $(echo $0 | tr + .)", ("" + path).replace('.', '+')).start().getInputStream().readAllBytes().length;
                         case "variable" -> System.getenv("" + path);
                         case "mapped" -> System.getenv().getOrDefault("" + path, "0");
+                        case "copied" -> new HashMap<>(System.getenv()).get("" + path);
+                        case "builder" -> new ProcessBuilder().environment().get("" + path);
+                        case "env" -> new ProcessBuilder("env").start().inputReader().lines().count();
+                        case "names" -> System.getenv().keySet().contains("" + path) + " " + new ProcessBuilder("uname").start().waitFor();
+                        case "key" -> System.getenv("KEY_RATE");
                         case "echo" -> new ProcessBuilder("sh", "-c", "echo $" + path).start().inputReader().readLine();
                         case "function" -> { try { yield inFunction(); } catch (KnotworkException e) { e.printStackTrace(); yield ""; } }
                         case "append" -> { try (var out = new FileWriter(path.toFile(), true)) { out.write("x"); } yield ""; }
@@ -144,24 +149,41 @@ class SubmittedFolderTest extends OnSharedCluster {
     }
 
     @ParameterizedTest
-    @CsvSource({"variable", "mapped", "echo", "function"})
+    @CsvSource({"variable", "mapped", "echo", "function", "copied", "builder", "env"})
     void aVariableThatOnlyTheSubmitterHasEndsTheRunThatReadsIt(String how) throws Exception {
-        Command.Result submitted = Command.start(
+        Command.Result result = runWith("TERM_SHOCK=25", how, "TERM_SHOCK");
+
+        assertThat(result.out()).isEmpty();
+        assertThat(result.err()).contains("environment variable TERM_SHOCK");
+    }
+
+    @Test
+    void whatCannotReadItGoesOn() throws Exception {
+        assertThat(runWith("TERM_SHOCK=25", "names", "TERM_SHOCK").output()).isEqualTo("true 0");
+    }
+
+    @Test
+    void mainGetsNoVariableOfTheWorkers() throws Exception {
+        cluster.restartWith("worker-1", Map.of("SHOCK", "25", "KEY_RATE", "5"));
+
+        assertThat(runWith("DESK=1", "variable", "SHOCK").output()).isEqualTo("null");
+        assertThat(runWith("SHOCK=25", "variable", "SHOCK").output()).isEqualTo("25");
+        assertThat(runWith("KEY_RATE=5", "key", "x").output()).isEqualTo("5");
+        assertThat(runWith("KEY_RATE=10", "key", "x").err()).contains("environment variable KEY_RATE");
+    }
+
+    private Command.Result runWith(String variable, String how, String name) throws Exception {
+        return fetch(Command.start(
                         cluster.environment(),
                         "env",
                         "-C",
                         dir,
-                        "TERM_SHOCK=25",
+                        variable,
                         Jvm.commandNamed("submit"),
                         "app.jar",
                         how,
-                        "TERM_SHOCK")
-                .await();
-
-        Command.Result result = fetch(submitted);
-
-        assertThat(result.out()).isEmpty();
-        assertThat(result.err()).contains("environment variable TERM_SHOCK");
+                        name)
+                .await());
     }
 
     @Test

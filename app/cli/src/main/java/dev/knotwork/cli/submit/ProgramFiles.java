@@ -1,7 +1,9 @@
 package dev.knotwork.cli.submit;
 
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.inputs.EnvironmentProbe;
 import dev.knotwork.code.library.ClassPath;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Launch;
 import dev.knotwork.host.parcel.FileListing;
 import dev.knotwork.values.UserText;
@@ -17,6 +19,7 @@ import java.util.TreeSet;
 import java.util.jar.Attributes;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /** A jar, and the libraries that its manifest names. They keep their whole paths, so that those names still fit. */
 final class ProgramFiles {
@@ -29,7 +32,12 @@ final class ProgramFiles {
 
     private final ClassPath classPath = new ClassPath();
 
-    private ProgramFiles() {}
+    private final Launch.Read read;
+    private @Nullable EnvironmentProbe probe;
+
+    private ProgramFiles(Launch.Read read) {
+        this.read = read;
+    }
 
     /** Throws unless {@code run} would find a main class. */
     static ProgramFiles of(Path jar, String mainClass) throws IOException {
@@ -37,16 +45,26 @@ final class ProgramFiles {
             throw new KnotworkException("submit takes a jar. Build one with `jar --create --main-class NAME`.");
         }
         Launch launch = Launch.of(jar, null, mainClass);
-        if (launch.read().mainClass().isEmpty()) {
+        Launch.Read read = launch.read();
+        if (read.mainClass().isEmpty()) {
             throw new KnotworkException(launch.explainMissingMain());
         }
-        ProgramFiles files = new ProgramFiles();
+        ProgramFiles files = new ProgramFiles(read);
         files.classPath.add(jar);
         files.add(jar.toRealPath());
         for (Path folder : files.folders) {
             files.addFolder(folder);
         }
         return files;
+    }
+
+    /** Whether its authors' code has this string. */
+    boolean names(String text) {
+        if (probe == null) {
+            probe = EnvironmentProbe.of(
+                    new Classes(read.mainClass(), read.found().path().withPayload()));
+        }
+        return probe.isNamed(text);
     }
 
     FileListing listing() {

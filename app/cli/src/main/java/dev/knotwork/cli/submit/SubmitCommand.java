@@ -97,7 +97,7 @@ public final class SubmitCommand implements Callable<Integer> {
                     LeftBehind.in(here, uploaded),
                     program.pathsIn(here.toRealPath()),
                     LeftBehind.beside(jar.toRealPath(), program.listing()),
-                    Variables.digests());
+                    Variables.digests(program::names));
             submit(
                     (jar.getFileName() + " " + String.join(" ", arguments)).strip(),
                     command,

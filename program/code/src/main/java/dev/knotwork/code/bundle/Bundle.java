@@ -36,7 +36,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,9 +110,7 @@ public final class Bundle {
                 _ -> new Catalog(new Classes(mainClass, libraries)));
         Classes classes = catalog.classes;
         JvmFlags.requireNoRewriting(classes.listedIn(StaticChecks.VOUCHED));
-        EnvironmentProbe probe = new EnvironmentProbe(classes.authored().stream()
-                .map(name -> Objects.requireNonNull(classes.bytes(name)))
-                .toList());
+        EnvironmentProbe probe = EnvironmentProbe.of(classes);
         return new Bundle(found.path(), catalog, found.origins(), Salts.NONE, probe.read(), probe, contexts);
     }
 

@@ -1,6 +1,7 @@
 package dev.knotwork.code.inputs;
 
 import dev.knotwork.code.classfile.Digest;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.settings.AssertionRules;
 import dev.knotwork.code.settings.Environment;
 import dev.knotwork.code.settings.MathFunction;
@@ -9,8 +10,10 @@ import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.guard.runtime.Guard;
 import dev.knotwork.values.Jdk;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
+import java.lang.classfile.constantpool.Utf8Entry;
 import java.nio.charset.Charset;
 import java.security.Provider;
 import java.security.Security;
@@ -21,6 +24,7 @@ import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneRulesProvider;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -28,8 +32,10 @@ import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Environment} of the process that makes top-level calls. It needs no patched JDK. */
@@ -45,6 +51,9 @@ public final class EnvironmentProbe {
     /** A switch or a limit of the JDK's is no secret. */
     private static final Pattern PLAIN_VALUE = Pattern.compile("true|false|-?\\d{1,10}");
 
+    private static final Pattern LOADS =
+            Pattern.compile("java/lang/(System|Runtime)\\.load(Library)?|.*\\.libraryLookup|com/sun/jna/Native\\..*");
+
     private static final long HEAP = Runtime.getRuntime().maxMemory();
 
     /** Comes before each part of a locale that no language tag brings back. */
@@ -55,30 +64,80 @@ public final class EnvironmentProbe {
 
     private final Duration callLimit;
 
+    /** Only a first answer may start a process. Any other program stays loaded on workers whatever values the variables have. */
+    private final boolean hasFirstAnswer;
+
+    /** See {@link Environment#PROCESS}. It is null unless a listed class may load native code. */
+    private final @Nullable String process;
+
+    private static final class ThisProcess {
+        static final String ID = UUID.randomUUID().toString();
+    }
+
     private record Reading(ChangeableSettings settings, Environment environment) {}
 
     private volatile @Nullable Reading last;
 
-    /** @param ownClasses the class files that the program's authors wrote */
-    public EnvironmentProbe(Iterable<byte[]> ownClasses) {
-        this(new HashSet<>(), Duration.ZERO);
+    /**
+     * @param ownClasses the class files that the program's authors wrote
+     * @param listedClasses those that it lists as exempt
+     */
+    public EnvironmentProbe(List<byte[]> ownClasses, List<byte[]> listedClasses) {
+        named = new HashSet<>();
+        callLimit = Duration.ZERO;
+        boolean accepts = false;
+        boolean loads = false;
         for (byte[] file : ownClasses) {
             for (PoolEntry constant : ClassFile.of().parse(file).constantPool()) {
                 if (constant instanceof StringEntry text) {
                     named.add(text.stringValue());
                 }
+                accepts |= constant instanceof Utf8Entry text && text.equalsString("acceptFirstAnswer");
+                loads |= !listedClasses.isEmpty() && loadsNativeCode(constant);
             }
         }
+        for (byte[] file : listedClasses) {
+            for (PoolEntry constant : ClassFile.of().parse(file).constantPool()) {
+                loads |= loadsNativeCode(constant);
+            }
+        }
+        hasFirstAnswer = accepts;
+        process = loads ? ThisProcess.ID : null;
     }
 
-    private EnvironmentProbe(Set<String> named, Duration callLimit) {
-        this.named = named;
+    public static EnvironmentProbe of(Classes program) {
+        return new EnvironmentProbe(
+                program.authored().stream()
+                        .map(name -> Objects.requireNonNull(program.bytes(name)))
+                        .toList(),
+                program.vouched().stream()
+                        .map(name -> name.replace('.', '/'))
+                        .filter(program::isBundled)
+                        .flatMap(name -> Stream.ofNullable(program.bytes(name)))
+                        .toList());
+    }
+
+    private static boolean loadsNativeCode(PoolEntry constant) {
+        return constant instanceof MemberRefEntry method
+                && LOADS.matcher(method.owner().asInternalName() + "." + method.name())
+                        .matches();
+    }
+
+    private EnvironmentProbe(EnvironmentProbe like, Duration callLimit) {
+        this.named = like.named;
+        this.hasFirstAnswer = like.hasFirstAnswer;
+        this.process = like.process;
         this.callLimit = callLimit;
+    }
+
+    /** Whether the authors' code has this string. */
+    public boolean isNamed(String text) {
+        return named.contains(text);
     }
 
     /** One that reads the same, {@linkplain Environment#withCallLimit with a limit}. */
     public EnvironmentProbe withCallLimit(Duration limit) {
-        return new EnvironmentProbe(named, limit);
+        return new EnvironmentProbe(this, limit);
     }
 
     /** The environment as it is now. It is the same object for as long as nothing changes. */
@@ -131,6 +190,14 @@ public final class EnvironmentProbe {
             entries.put(entry, told ? Environment.digest(entry, value) : Environment.UNTOLD);
         });
         Variables.lost().forEach(name -> entries.put(Environment.VARIABLE + name, Environment.UNTOLD));
+        if (hasFirstAnswer) {
+            Variables.digests(this::isNamed)
+                    .forEach((name, digest) -> entries.put(Environment.FOR_PROCESSES + name, digest));
+            Variables.lost().forEach(name -> entries.put(Environment.FOR_PROCESSES + name, ""));
+        }
+        if (process != null) {
+            entries.put(Environment.PROCESS, process);
+        }
         return new Environment(entries);
     }
 

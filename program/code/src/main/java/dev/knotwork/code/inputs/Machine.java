@@ -168,7 +168,10 @@ public final class Machine {
             case PROPERTIES -> settings.properties(asker);
             case SET_PROPERTY -> settings.setProperty(asker, (String) first, (String) second);
             case VARIABLE -> settings.variable(asker, (String) first);
-            case VARIABLES -> settings.variables(asker);
+            case VARIABLES ->
+                first instanceof ProcessBuilder process
+                        ? settings.variablesOf(asker, process)
+                        : settings.variables(asker);
             case READ_FILE,
                     WRITE_FILE,
                     OPEN_FILE,

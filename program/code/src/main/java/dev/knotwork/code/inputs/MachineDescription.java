@@ -41,8 +41,8 @@ final class MachineDescription {
     /** Has a line for each jar on the class path, with its size and time. */
     private static final String JARS = Environment.DESCRIPTION + "jars";
 
-    /** The entries that say where a build lies and when it was made, and not what is in it. */
-    static final Set<String> OF_BUILD = Set.of(JARS, Environment.DESCRIPTION + CLASS_PATH);
+    /** The entries that say where a build lies, when it was made and which process runs it, and not what is in it. */
+    static final Set<String> OF_BUILD = Set.of(JARS, Environment.DESCRIPTION + CLASS_PATH, Environment.PROCESS);
 
     /** These find a program's code through its class loader, and take the class path only for what lies above that. */
     static final List<String> SCANNERS = List.of(

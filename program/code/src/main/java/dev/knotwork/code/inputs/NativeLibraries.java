@@ -4,7 +4,9 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
+import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
+import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.runtime.Scope;
 import java.io.File;
 import java.io.IOException;
@@ -60,6 +62,9 @@ final class NativeLibraries {
 
     /** Null until it has loaded a library that can open others. */
     private volatile @Nullable OpenedLibraries opened;
+
+    /** The class that has loaded that. */
+    private volatile String opener = "";
 
     NativeLibraries(Machine machine, List<Library> classPath, boolean listsClasses) {
         this.machine = machine;
@@ -160,6 +165,11 @@ final class NativeLibraries {
                 && mayShapeResults(asker)
                 && Stream.concat(Stream.of(used), needed.stream()).anyMatch(OpenedLibraries::mayBeOpenedBy)) {
             opened = new OpenedLibraries();
+            opener = asker.className();
+        }
+        OpenedLibraries libraries = opened;
+        if (libraries != null) {
+            Stream.concat(Stream.of(used), needed.stream()).forEach(libraries::add);
         }
         for (Path other : needed) {
             if (!isAsLoaded(other)) {
@@ -179,8 +189,15 @@ final class NativeLibraries {
 
     /** Takes in what native code has opened by itself, such as a vendor's plug-in. */
     private void followOpened(OpenedLibraries libraries) {
+        if (libraries.mayHaveMissedOne()) {
+            keepToCaller("a library that it has closed again");
+        }
         String size = OpenedLibraries.size();
         for (Path file : libraries.unlessSeen(size)) {
+            if (OpenedLibraries.isOfTheSystem(file) && !NEEDED.containsKey("" + file.getFileName())) {
+                keepToCaller(file.toString());
+                continue;
+            }
             String digest = NativeFiles.digestOf(file).orElse("");
             if (!TAKEN.contains(file) && !digest.isEmpty() && !isResource(digest)) {
                 if (!isAsLoaded(file)
@@ -193,6 +210,17 @@ final class NativeLibraries {
             }
         }
         libraries.seen(size);
+    }
+
+    /** Results cannot follow this library, so from now on they serve only the process that has asked for them. */
+    private void keepToCaller(String library) {
+        if (!machine.environment.has(Environment.PROCESS)) {
+            isBound = true;
+            throw new KnotworkException("Native code that " + opener + " has loaded may have opened " + library
+                    + ". A saved result would not follow a change of that. List that class in " + Classes.VOUCHED
+                    + ", and each run computes its own results.");
+        }
+        machine.note(Environment.PROCESS);
     }
 
     /** Returns whether the file is no resource. */

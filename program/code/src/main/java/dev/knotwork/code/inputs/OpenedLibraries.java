@@ -17,13 +17,34 @@ final class OpenedLibraries {
     private static final Pattern CODE = Pattern.compile("(?m)^\\S+ ..x. \\S+ \\S+ \\S+ +(/.*?)( \\(deleted\\))?$");
     private static final Pattern SIZE = Pattern.compile("VmLib:.*");
 
-    /** The JDK loads these as it needs them, to look up hosts or to draw text. */
+    /** The JDK loads some of these as it needs them, to draw text for instance, and a caller's machine may have others. */
     private static final Pattern OF_THE_SYSTEM = Pattern.compile("/(usr/)?lib(64)?/.*");
+
+    /** The C runtime's own plug-ins. */
+    private static final Pattern OF_THE_RUNTIME = Pattern.compile(".*/(gconv/.*|lib(nss_\\w+|resolv)\\.so.*)");
 
     /** This is first used before any program has loaded a library that can open others. */
     private static final Set<Path> BEFORE = loaded();
 
+    private final long unloadsBefore = Unloads.count();
+    private volatile boolean mayClose;
     private volatile String sizeSeen = "";
+
+    /** The program has loaded this, or needs it. */
+    void add(Path library) {
+        if (read(library).contains("dlclose\0")) {
+            mayClose = true;
+        }
+    }
+
+    /** Whether the program may have used a library that has gone again, and whose name nobody knows. */
+    boolean mayHaveMissedOne() {
+        return mayClose && Unloads.count() != unloadsBefore;
+    }
+
+    static boolean isOfTheSystem(Path library) {
+        return OF_THE_SYSTEM.matcher(library.toString()).matches();
+    }
 
     static boolean mayBeOpenedBy(Path library) {
         return read(library).contains("dlopen\0");
@@ -36,7 +57,7 @@ final class OpenedLibraries {
                 : loaded().stream()
                         .filter(file -> !BEFORE.contains(file)
                                 && !file.startsWith(FileAccess.JDK)
-                                && !OF_THE_SYSTEM.matcher(file.toString()).matches()
+                                && !OF_THE_RUNTIME.matcher(file.toString()).matches()
                                 && !NativeFiles.IS_RUNTIME.test("" + file.getFileName()))
                         .sorted()
                         .toList();

@@ -2,12 +2,14 @@ package dev.knotwork.code.inputs;
 
 import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
 import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.runtime.DefaultZone;
 import dev.knotwork.values.Jdk;
 import dev.knotwork.values.call.LocalFailure;
 import java.util.AbstractMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +17,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,9 @@ final class Settings {
             Set.of("java.lang.System", "java.lang.Boolean", "java.lang.Integer", "java.lang.Long");
 
     private final Machine machine;
+
+    @GuardedBy("this")
+    private @Nullable LostVariables lost;
 
     /** The properties that the program has set or cleared on this worker. */
     private final Map<String, Optional<String>> changed = new ConcurrentHashMap<>();
@@ -287,7 +293,10 @@ final class Settings {
 
     @Nullable
     Object variable(Asker asker, @Nullable String name) {
-        if (name == null || asker.inLogger() || !asker.isDirect(ACCESSORS::contains)) {
+        // The map of all variables may have been wrapped, or be asked through its keys.
+        if (name == null
+                || asker.inLogger()
+                || !asker.isDirect(type -> ACCESSORS.contains(type) || type.startsWith("java.util."))) {
             return PROCEED;
         }
         String entry = Environment.VARIABLE + name;
@@ -305,25 +314,62 @@ final class Settings {
         return PROCEED;
     }
 
-    /** A process inherits the worker's variables. Those that it names, or that are known to differ, must be the caller's. */
-    void beforeProcess(Asker asker, ProcessBuilder process) {
-        if (asker.inLogger() || asker.isListed()) {
-            return;
+    private synchronized LostVariables lost() {
+        if (lost == null) {
+            Map<String, String> digests = new HashMap<>();
+            Environment caller = machine.environment;
+            for (String entry : caller.entries()
+                    .subMap(Environment.VARIABLE, Environment.VARIABLE + Character.MAX_VALUE)
+                    .keySet()) {
+                String name = entry.substring(Environment.VARIABLE.length());
+                if (Variables.isChosen(name) && !caller.agrees(entry, System.getenv(name))) {
+                    digests.put(name, caller.entries().getOrDefault(Environment.FOR_PROCESSES + name, ""));
+                }
+            }
+            lost = new LostVariables(Variables.lostOf(digests));
         }
-        Stream<String> known = System.getenv().keySet().stream()
-                .filter(name ->
-                        !Environment.UNTOLD.equals(machine.environment.entries().get(Environment.VARIABLE + name)))
-                .filter(name -> Variables.isChosen(name) && Variables.isInherited(name, process));
-        for (String name : Stream.concat(Variables.namedBy(process), known).toList()) {
-            String entry = Environment.VARIABLE + name;
-            if (machine.environment.has(entry) && !machine.environment.agrees(entry, System.getenv(name))) {
-                throw machine.refuse(
-                        asker,
-                        "starts a process that may read the environment variable " + name,
-                        "You have set it, and the worker is not known to have the same. Pass the value as an argument, and put"
-                                + " it in the ProcessBuilder's environment, or unset it to use the worker's.");
+        return lost;
+    }
+
+    private Consumer<String> refusing(Asker asker) {
+        return name -> {
+            throw machine.unseenHere(asker, "the " + Environment.VARIABLE + name);
+        };
+    }
+
+    /** A process inherits the worker's variables. Those that it may read must be the caller's. */
+    void beforeProcess(Asker asker, ProcessBuilder process) {
+        if (!asker.isExempt() && !asker.isTrustedWith(Use.PROCESS)) {
+            // A secret that both have cannot be compared. A process may use the worker's, unless its command names it.
+            Stream<String> secrets = Variables.namedBy(process)
+                    .filter(name -> Environment.UNTOLD.equals(
+                            machine.environment.entries().get(Environment.FOR_PROCESSES + name)))
+                    .filter(name -> System.getenv(name) != null);
+            List<String> read = Stream.concat(lost().readBy(process).stream(), secrets)
+                    .distinct()
+                    .toList();
+            if (!read.isEmpty()) {
+                throw machine.refuse(asker, LostVariables.deedOf(read), LostVariables.remedyFor(read));
             }
         }
+    }
+
+    /** What a {@code ProcessBuilder} shows of them. */
+    Object variablesOf(Asker asker, ProcessBuilder process) {
+        if (asker.isExempt()
+                || asker.isTrustedWith(Use.PROCESS)
+                || !asker.isDirect(ProcessBuilder.class.getName()::equals)) {
+            return PROCEED;
+        }
+        requireMayList(asker);
+        return lost().viewOf(process, refusing(asker));
+    }
+
+    private void requireMayList(Asker asker) {
+        if (!machine.givesWorkersOwn()) {
+            throw machine.refuse(asker, "lists the environment variables", "Read them in main, and pass them on.");
+        }
+        machine.firstAnswerReads.lendWorkersOwn(asker, "environment variables");
     }
 
     /** A map whose look-ups go through {@code System}. No worker has all the variables of a user's shell. */
@@ -331,7 +377,7 @@ final class Settings {
         if (asker.inLogger() || !asker.isDirect(ACCESSORS::contains)) {
             return PROCEED;
         }
-        Map<String, String> workers = System.getenv();
+        Map<String, String> workers = asker.isListed() ? System.getenv() : lost().view(refusing(asker));
         return new AbstractMap<String, String>() {
             @Override
             public @Nullable String get(Object name) {
@@ -351,11 +397,8 @@ final class Settings {
 
             @Override
             public Set<Entry<String, String>> entrySet() {
-                if (machine.givesWorkersOwn()) {
-                    machine.firstAnswerReads.lendWorkersOwn(asker, "environment variables");
-                    return workers.entrySet();
-                }
-                throw machine.refuse(asker, "lists the environment variables", "Read them in main, and pass them on.");
+                requireMayList(asker);
+                return workers.entrySet();
             }
         };
     }

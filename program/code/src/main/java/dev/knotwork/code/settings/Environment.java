@@ -50,6 +50,12 @@ public record Environment(SortedMap<String, String> entries) {
     /** It is there if the caller's JDK is not patched. See {@code ClientOrders}. */
     public static final String DRAWS_ORDERS = ADDED + "drawn orders";
 
+    /** Begins the names of entries with variables' digests, which only a program with a first answer has. They are in no stamp. */
+    public static final String FOR_PROCESSES = ADDED + "digest of ";
+
+    /** It differs for each caller's process, so that a result which has it in its stamp serves no other. See {@code OpenedLibraries}. */
+    public static final String PROCESS = ADDED + "process";
+
     /** Begins the names of the entries that hold a {@code MachineDescription}. */
     public static final String DESCRIPTION = ADDED + "machine's ";
 

@@ -34,7 +34,7 @@ class JdkUpdatesTest {
     }
 
     private static Stamps stamps(String zone, String edition) {
-        Stamps stamps = new Stamps(new EnvironmentProbe(List.of())
+        Stamps stamps = new Stamps(new EnvironmentProbe(List.of(), List.of())
                 .read()
                 .with(Map.of(Environment.ZONE, zone, Environment.ZONE_RULES, edition)));
         stamps.note(Environment.ZONE);
