@@ -26,8 +26,6 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,7 +85,7 @@ public final class HomeGuard implements Inputs.Handler {
     private HomeGuard(Home home, Path attempt) {
         this.attempt = attempt;
         this.home = home;
-        this.lost = Variables.standFor(Objects.requireNonNullElse(home.variables(), Map.of()));
+        this.lost = Variables.standFor(home.variables());
     }
 
     /** Where an attempt's folder has the {@link Home}. That of the stress model has none. */

@@ -59,7 +59,7 @@ final class MainProcess implements AutoCloseable {
         ProcessBuilder builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
         builder.environment().keySet().removeAll(InheritedOptions.VARIABLES);
         Map<String, String> submitters = inputs.home().variables();
-        if (submitters != null) {
+        if (!submitters.isEmpty()) {
             builder.environment().keySet().removeIf(name -> Variables.isChosen(name) && !submitters.containsKey(name));
         }
         builder.environment().putAll(variables);

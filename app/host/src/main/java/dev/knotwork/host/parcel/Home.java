@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How the submitter's working folder differs from {@code main}'s. All paths are relative to that folder.
@@ -18,19 +17,19 @@ import org.jspecify.annotations.Nullable;
  * @param leftBehind by the {@linkplain #digest digests} of their paths, so that no name leaves the client
  * @param classPath the files and folders there that the class path reaches. A worker has another copy of them for that.
  * @param besideProgram what has stayed in the jar's folder, by the digests of whole paths. Earlier releases lack it.
- * @param variables see {@code Variables.digests}. It is null if they are not known, and {@code main} then has the worker's.
+ * @param variables see {@code Variables.digests}. It is empty if they are not known, and {@code main} then has the worker's.
  */
 public record Home(
         Map<String, Kind> leftBehind,
         List<String> classPath,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Kind> besideProgram,
-        @Since(2) @Nullable Map<String, String> variables) {
+        @Since(2) @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> variables) {
     /** It tells of no difference. */
     public static final Home UNKNOWN = new Home();
 
     /** For a parcel that has none. */
     Home() {
-        this(Map.of(), List.of(), Map.of(), null);
+        this(Map.of(), List.of(), Map.of(), Map.of());
     }
 
     /** The names of these are stored. */

@@ -47,7 +47,7 @@ public final class Variables {
      * @param isNamed whether the authors' code has this string
      */
     public static Map<String, String> digests(Predicate<String> isNamed) {
-        Map<String, String> digests = new TreeMap<>();
+        Map<String, String> digests = new TreeMap<>(Map.of("", "")); // So that having none differs from not telling.
         System.getenv().forEach((name, value) -> {
             if (isChosen(name)) {
                 boolean isTold = !EnvironmentProbe.SECRET.matcher(name).find() || isNamed.test(name);
