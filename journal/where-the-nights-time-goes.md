@@ -430,3 +430,20 @@ The three runs took 32 core-hours.
 
 With that cliff gone, [a cheaper cut](the-cut.md), a thread for a worker's socket and [a control leader that does not stand still](a-small-calls-path.md), what do the night, its cut and the analysts come to?
 Does a witness that stands in for a slow holder pay? And is it the workers' caches that [ten runs](ten-runs.md) outgrow? Four stripes are the fewest that spare the control leader's machine, as the night's cluster does.
+
+## The thirteenth trial, on four stripes, at 938c87fd
+
+There were 28 workers, seven hubs and 20 coordinators, of which the first stripe's had 6 cores. Small calls were traced. Each row is one run, beside the analysts, with the right digests.
+
+| Run | Time | Million results a second, once under way | An analyst's median and p99 there |
+| --- | --- | --- | --- |
+| 400 scenarios, cut from 55 to 85 s | 169 s | 6.8, and 2.2 in the cut | 0.74 and 1.8 s, and 1.6 and 8.9 in the cut |
+| 230, with a witness standing in for slow holders | 81 s | About 6.2 | 0.72 and 2.3 s |
+| 150 | 50 s | 6.7 | 0.57 and 1.8 s |
+| Ten runs of 20 | 84 to 86 s each | 5.7 | 0.69 and 2.1 s |
+
+A worker now saved 243,000 results a second, against 135,000 to 180,000 in the eleventh night. In good stretches it had 0.9 idle cores of 8, so **the workers had become the limit,** with the hubs' threads close behind at 0.7.
+
+In the cut one remaining coordinator's disk stood still for 7 s, and later for 4. With two of five cut off, that stops its stripe, and one analyst waited 10 s. We take it for the host's doing, since that machine wrote next to nothing while its disk was always busy.
+
+`SCHED_BATCH` on the slots' threads, switched every 8 s, showed nothing. The cluster took 86 core-hours.
