@@ -447,3 +447,8 @@ A worker now saved 243,000 results a second, against 135,000 to 180,000 in the e
 In the cut one remaining coordinator's disk stood still for 7 s, and later for 4. With two of five cut off, that stops its stripe, and one analyst waited 10 s. We take it for the host's doing, since that machine wrote next to nothing while its disk was always busy.
 
 `SCHED_BATCH` on the slots' threads, switched every 8 s, showed nothing. The cluster took 86 core-hours.
+
+## The fourteenth question
+
+Does that rate hold at full size, where a hub's sections are a third as thick and the slowest of 70 coordinators counts? What does the whole night take now, through the cut? The cluster is the sixth run's.
+Its 100 workers' machines can then carry 800 workers of one core, which says what [the end of dealing](the-end-of-dealing.md) and [less optimizing](one-core-workers.md) have gained, with no second cluster.
