@@ -34,6 +34,6 @@ Tablesaw's cycle is real. Entered at `ColumnType`, its default parsers get a nul
 The sixth is in Joda-Time's exempt package. `HiddenStateTest.soIsOneThatClosesThroughAnOverrideOrALambda` shows it.
 An exact answer needs a check at each read of a static field in every library. That would make their hot methods longer, and was not built.
 
-**Later: stored objects.** A read of a static field now brings the objects and lambdas that its initializer made for it. On 28 jars that called no further field spoiled. The 2,015 walks of Strata and its libraries took 7.6 s of CPU for 5.4, and the longest 0.19 s for 0.12. One of Protocol Buffers took 3.8 s for 1.2, so the exempt packages' fields bring nothing. `KnownCycleBugsTest` has the case, and its test that is expected to fail now uses reflection.
+**Later: stored objects.** A read of a static field now brings the objects and lambdas that its initializer made for it. On 28 jars that called no further field spoiled. The 2,015 walks of Strata and its libraries took 7.6 s of CPU for 5.4, and the longest 0.19 s for 0.12. One of Protocol Buffers took 3.8 s for 1.2, so the exempt packages' fields bring nothing. `KnownCycleBugsTest` has the case, and its test that is expected to fail now uses reflection. So does `LibrariesOfVersionsTest`, which failed in the whole suite: its sign of a fresh library was this very cycle. Its expected values are unchanged.
 
 **Limit.** A library's cycle that closes only through reflection, or through an object that a third class has added to a table, is not found. Nor is one that only the library itself enters at a subclass. Other libraries may be refused for a branch that never runs, until the field is listed.

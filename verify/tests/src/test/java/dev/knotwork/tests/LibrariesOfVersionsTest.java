@@ -18,13 +18,14 @@ class LibrariesOfVersionsTest extends OnSharedCluster {
             public class Lib {
                 public static final ExecutorService POOL = Executors.newVirtualThreadPerTaskExecutor();
 
-                // A cycle through objects that the initializers made themselves would be refused.
-                static final IntSupplier OF_A = new IntSupplier() { public int getAsInt() { return A.X; } };
-                static final IntSupplier OF_B = new IntSupplier() { public int getAsInt() { return B.Y; } };
+                // Any cycle that is found is refused.
+                static int byName(Class<?> type, String field) {
+                    try { return type.getField(field).getInt(null); } catch (ReflectiveOperationException e) { throw new Error(e); }
+                }
 
-                public static class A { public static final int X = OF_B.getAsInt() + 1; }
+                public static class A { public static final int X = byName(B.class, "Y") + 1; }
 
-                public static class B { public static final int Y = OF_A.getAsInt() + 10; }
+                public static class B { public static final int Y = byName(A.class, "X") + 10; }
 
                 interface Node { int size(); }
 
