@@ -61,7 +61,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 | [sections](sections.md) | Hubs pass on lone keys unread, and entries are packed. | Yes |
 | [two-syncs](two-syncs.md), [verdicts](verdicts.md) | One synced mark is enough, and followers index on the leader's verdict. | Yes |
 | [passing-the-bulk](passing-the-bulk.md), [a-series-of-calls](a-series-of-calls.md) | Small calls pass large runs' messages, and a dependent call is hurried. | Yes |
-| [a-small-calls-path](a-small-calls-path.md) | A trace of every queue: two fifths of the wait were in front of the control leader, and the log is half of a level. | Yes |
+| [a-small-calls-path](a-small-calls-path.md) | A trace of every queue: two fifths of the wait were in front of the control leader, and the log is a third to a half of a level. | Yes |
 | [a-head-start](a-head-start.md) | A worker that scatters leaves part of its own share unstarted. | Yes |
 | [copies-for-runs](copies-for-runs.md), [a-clients-first-answer](a-clients-first-answer.md) | A program's copies share their analyses, and a cold JVM bounds a client's first answer. | Yes |
 | [lasting-libraries](lasting-libraries.md) | Libraries outlived an edit, met their goal, and gave ten wrong answers. | No |

@@ -48,11 +48,26 @@ Every sampled key was hurried all the way. What a level loses, it loses in the t
 
 A slice finds every cycle, because one that is new has a new wait. Our first version also broke it there, but `RunScenarioTest` showed that it was then broken at another edge than where it had been entered. So a slice only looks, and a cycle sets off the whole search as before. A graph of up to 1,024 calls is always searched whole.
 
+### On separate machines again
+
+This run had 20 coordinators, 7 hubs and 28 workers, and made 6.8 million results a second, which is more for each worker than before. The build also had other changes, to the log and to workers' sockets. It is one run, so only the control leader's rows can be put down to the changes above.
+
+| Beside the night, in ms | Before | After |
+| --- | --- | --- |
+| Renewing the lease, mean | 266 | 10 |
+| All between the client and the worker, both ways, mean | 375 | 30 |
+| A level: mean, median, p99 | 61, 44, 310 | 61, 47, 316 |
+| **A whole call: median, p99** | **1,431, 3,924** | **741, 1,842** |
+| The same on the idle cluster | 253, 386 | 201, 317 |
+
+While two coordinators of five were cut off, a call took a median of 1.6 s and up to 10 s. The host stopped a third one's disk for 7 s of that time.
+
 ## Wrong guesses, and what was not built
 
 | Idea | Verdict |
 | --- | --- |
 | All analysts gather on the worker whose hub answers first. | In the simulator, with one hub nearer by half a millisecond, 76% of the calls ran on one worker of 24. `set-aside/homes.patch` makes that 7%. But no call was quicker for it, and in the traced run the busiest of 14 workers had 17%. Not kept. |
+| A witness should stand in for a holder that is always late, and not only for one that is 200 ms behind. | `set-aside/stand-in.patch` does that once a holder takes twice as long as the others and 10 ms more. With one holder 60 ms away, a simulated commit fell from 64 to 7 ms. On the 20 coordinators a level's log took a mean of 15.9 ms against 17.8, but a call's median was 738 ms against 741, and its p99 2,362 against 1,842. That is one run each, and it costs such groups a fourth copy of their log. Not kept. |
 | Small calls wait for a slot. | They did on one machine, for up to 0.9 s, where 30 analysts shared two slots with a night of weight 240. That is their share. On workers of eight slots the p99 was 0.6 ms. |
 | Each user loads a copy of the program. | A bundle has one copy on a worker, whoever runs it. |
 | Direct links from workers to leaders | They would save four wires and the hub's threads, which is 4.5 ms of an idle level and 11 of a loaded one. But a worker would hold keys through two paths, and need a hub's rights at every coordinator. We judged a fifth not worth that in a round for bugs. |
@@ -61,9 +76,11 @@ A slice finds every cycle, because one that is new has a new wait. Our first ver
 
 ## What stands in the way
 
-**The goal is missed, and this path cannot meet it on these machines.** Twelve levels take a median of 250 ms on the idle cluster, and their limit through a hub is about 120.
-Beside the night a level takes 61 ms, so the levels alone have a median of 840 and a p99 of 2,100 ms.
+**The goal is missed, and this path cannot meet it on these machines.** Twelve levels take a median of 200 to 250 ms on the idle cluster, and their limit through a hub is about 120.
+Beside the night a level still takes 61 ms, and the levels are now 95% of a call. These figures are from the later run.
 
-- The log is 27 ms of a level. An entry waits for all three holders, and one starved machine is a holder in three groups of five. Its writes took 40 ms where its peers' took 3, and those groups' entries 44 ms where the others' took 12.
-- A lead that moves for load grants nothing for 0.3 to 1 s, and for up to 3 s if its machine is slow. The whole night had about one such move in two seconds, and a call meets a fifth of its shards.
-- Workers paused for a median of 113 ms, about once in four seconds. The p99 of a call cannot be under that plus its median.
+- The log is 19 ms of a level, since a small call's result shares entries with the night's, and an entry waits for all three holders. In the first run one starved machine's writes took 40 ms where its peers' took 3, and its groups' entries 44 ms where the others' took 12.
+- The eight wires are 16 ms, and most of the rest is some twenty changes of thread, each with a tail of 10 to 20 ms.
+- **The p99 is set by leads that move for load.** A new leader grants nothing until every worker has said what it holds, which took 0.4 to 1.2 s. About one key in a hundred met that, and a call has 31.
+  A leader that hands over could pass on its table of claims, and then no grace would be needed. That is the next thing to build.
+- Workers paused for a median of 95 ms, and for up to 470.
