@@ -261,7 +261,9 @@ final class WorkerRun {
         }
         // What a cramped lattice has queued is mostly held back.
         long queued = lattice.isCramped() ? 0 : agenda.queued() + agenda.untouched + tasks.size();
-        long lack = (deal.hasBacklog && window.patience > 0 ? 0 : window.least) - load.ready() - asking - queued;
+        // Other runs' work feeds the slots too, and what the budget would not let it start is not worth finding.
+        long enough = Math.min(budget.partOf(window.least), budget.mostSteps(this));
+        long lack = (deal.hasBacklog && window.patience > 0 ? 0 : enough) - load.ready() - asking - queued;
         idleTimeWork.review(outbox.now);
         looksAhead = lack > 0;
         wakeToLook((int) (lattice.isUnfolding() ? lack : Math.min(lack, 2L * engine.slots())), outbox.now);

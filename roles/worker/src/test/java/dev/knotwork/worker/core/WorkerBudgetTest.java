@@ -45,6 +45,23 @@ class WorkerBudgetTest {
     }
 
     @Test
+    void aRunThatHasItsShareUnderWayLooksAheadOnlyOnceTheOthersLeaveRoom() {
+        worker.looksAhead = true;
+        TestWorker.Ask oldest = worker.ask(worker.parent(), ++keys);
+        ask(first, WINDOW / 4);
+        first.window.least = WINDOW / 3;
+        first.budget.user.weight = 0.1;
+        ask(second, WINDOW / 4 * 3);
+        turn();
+        first.fill();
+        assertThat(oldest.hasLookedAhead).isFalse();
+
+        worker.budget.divide(List.of(first), worker.outbox.now);
+        first.fill();
+        assertThat(oldest.hasLookedAhead).isTrue();
+    }
+
+    @Test
     void lateResultsStopNewWorkUntilTheyAreSaved() {
         int late = WINDOW / 8;
         ask(first, late);
