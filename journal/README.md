@@ -168,6 +168,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [scheduler-cost](scheduler-cost.md) | The scheduler reads batches without objects and prefetches in passes, and Netty and TLS are optimized without inlining. | Yes |
 | [cache-misses](cache-misses.md) | Keys have a cache of our own, and loops prefetch. | Yes |
 | [work-market](work-market.md) | One market moves calls among workers, and again among hubs. | Yes |
+| [the-end-of-dealing](the-end-of-dealing.md) | A worker stays patient and scatters nothing until its dealt calls are done. | Yes |
 | [dealing-stretches](dealing-stretches.md) | Each hub is dealt neighbouring calls. | Yes |
 | [parked-parents](parked-parents.md) | A worker scatters calls by hash when parents park too fast. | Yes |
 | [short-maps](short-maps.md) | A thief keeps one batch, and an idle worker says so again. | Yes |
@@ -179,6 +180,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [cold-runs](cold-runs.md) | The stop check is cheap before it is optimized, and the worker's own methods are inlined less. | Yes |
 | [real-models](real-models.md) | Checks stay out of profiling code, recurring values are not walked again, and deadlocked initializers restart the worker. | Yes, but [initializer-deadlocks](initializer-deadlocks.md) replaced the last. |
 | [initializer-deadlocks](initializer-deadlocks.md) | A worker whose initializers deadlock replaces its JVM, and the next repeats their order on one thread. | Yes |
+| [one-core-workers](one-core-workers.md) | A worker of one or two cores optimizes ten times later. | Yes |
 | [few-cores](few-cores.md) | Small machines get fewer shards and less optimizing. | Yes |
 | [starting-nodes](starting-nodes.md) | Each build has a folder of its own, and small machines compile later. | Yes. The cache of loaded classes that it rejected was adopted later. |
 | [slots-that-own-calls](slots-that-own-calls.md) | One scheduler stays, with a wider window. Two rivals were built and timed. | Yes |
@@ -223,6 +225,7 @@ Where one of these allows a function a file, a clock or chance, the contract has
 | [silent-peers](silent-peers.md) | The steps against a silent peer grow with its silence. | Yes |
 | [lost-calls](lost-calls.md) | Lost calls go first in every queue. | Yes |
 | [one-order](one-order.md) | All unstarted work is in one order, and every start passes one budget. Lost calls get extra slots. | Yes |
+| [ten-runs](ten-runs.md) | The run with least under way for its share starts work first, and each looks ahead only for its share. | Yes |
 | [one-budget](one-budget.md) | A worker's runs share one window and one limit on calls, which follows the rate of saving. | Yes |
 | [sick-nodes](sick-nodes.md) | Each process measures its own stops and starvation, and the control leader sets aside those far below their peers. | Yes |
 | [call-limit](call-limit.md) | A run's limit on its calls travels in its environment, and their time is sampled. | Yes |

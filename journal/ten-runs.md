@@ -24,7 +24,7 @@ Rotating would give a light user as much of that room as a heavy one. With three
 
 ## The lower rate
 
-**This is not shown to be mended.** No simulated cluster lost rate to ten runs unless its hub was full, and two real workers of one core kept their slots 81% busy under ten users, against 73% under one. These are the leads:
+**The goal of 90% is still missed.** No simulated cluster lost rate to ten runs unless its hub was full, and two real workers of one core kept their slots 81% busy under ten users, against 73% under one. These are the leads:
 
 | Suspect | Finding |
 | --- | --- |
@@ -35,3 +35,17 @@ Rotating would give a light user as much of that room as a heavy one. With three
 | Ten copies of the program | The runs share one. |
 
 In that model, giving a used entry a second chance saves 7 to 9% of the requests, and four times the places saves 20 to 35%. Neither was built. The first has slots write to the table that all of them read, and the second lengthens full collections, and both need separate machines to judge.
+
+## On separate machines
+
+With the new order and [the new end of dealing](the-end-of-dealing.md), 28 workers of 8 cores on four stripes ran one run of 150 scenarios, and then ten of 20. Each was tried once, and all answers were right. The cluster and the build differ from the first trial's in other ways too.
+
+| Million results a second | One run | Ten runs | Share |
+| --- | --- | --- | --- |
+| Steady | 6.7 | 5.7 | 85% |
+| Whole | 6.10 | 4.67 | 77% |
+
+**All ten ended after 84 to 86 s,** so the shares are mended. Hubs sent 13% more bytes for 12% fewer results, which fits the caches.
+
+The last 15 s ran at half of the rate with the slots 98% busy, and a profile of a shorter trial had 43% of them looking ahead. Once its backlog ended, each run woke its waiting threads to find a whole window of calls, although it could start only a tenth of one.
+A run now looks only for its part of the window, and for no more than its budget allows. `WorkerBudgetTest` has that rule. **Its gain has not been timed.** The simulator's night does not look ahead, which is why it had not shown this.

@@ -10,4 +10,4 @@
 
 **Test.** `RerunsTest.equalUsersGetEqualSharesWhileTheSlotsWaitForTheServers`. The least served run had 65 and 69% of the most served one's calls in two seeds, and now has 92 and 93%.
 
-**Not shown.** The cause is inferred from the order of the real runs' ends and from the simulator, where the first run had 1.7 times the others' rate. The real one had about four times.
+**On separate machines** ten runs then ended within 2 s of each other, in one trial.
