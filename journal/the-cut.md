@@ -22,7 +22,7 @@ What the real repeat adds is CPU. The compilers took 0.3 cores on every kind of 
 
 ## The changes
 
-**None has been timed on separate machines,** unless [the night's entry](where-the-nights-time-goes.md) has a later run. The gains are arithmetic.
+**None has been timed by itself.** The gains are arithmetic, and the next section has one run with them all.
 
 | Change | Why | Expected |
 | --- | --- | --- |
@@ -38,6 +38,18 @@ What the real repeat adds is CPU. The compilers took 0.3 cores on every kind of 
 
 **Why a cache may stay.** It was emptied because the last leader may have retired results without a word, and because the coordinators may have lost data or started over.
 The greeting now shows what is retired, and a term shows its era. For a fresh start, the hub asks that the new leader's link was open before the last leader's last word. A retirement that is heard from a member not yet taken up spoils that too.
+
+## One run with them
+
+Four stripes and 28 workers had the same kind of cut. Early in it they made 3.3 to 4.2 million results a second of a possible 5.3. Then one remaining machine's disk stood still for 7 s and for 4, which stops a stripe that has lost two.
+So the run says little about rates, and an analyst waited 10 s. The control lead moved once each way. The logs showed two faults, whose fixes have not run on separate machines.
+
+| What showed | Cause | Fix |
+| --- | --- | --- |
+| Leads went by chance, and control to the only holder of two shards. One machine led five. | We had assumed that members stand in turn after a silence. They do once they shun the leader, but a random timeout mostly came first. | Each seat has its own part of the timeout's range (`SuccessionTest`). |
+| At the heal, two shards had no leader for 3.6 s. | That holder gave them to a member that had just returned, since it was the furthest of those that would lead. A hand-over takes no entries while its successor catches up, and then gives up. | A leader that should not lead waits for a successor that is in step (`LeadershipTest`). |
+
+The hand-back of the control lead still idled the slots for a moment, 10 s after the heal.
 
 ## Not built
 

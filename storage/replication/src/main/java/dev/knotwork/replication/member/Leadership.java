@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -90,6 +89,7 @@ final class Leadership {
         if (view.term != ledTerm) {
             LOG.info("Leading {} in term {}", context.name(), view.term);
             ledTerm = view.term;
+            appliedBefore = own.applied();
             detector = freshDetector(context);
             awaitPreferred(now, own);
         }
@@ -159,12 +159,12 @@ final class Leadership {
 
     /** A follower needs a copy that this damaged leader cannot give, so the lead goes to the one that has come furthest. */
     void stepAside(RaftNode node) {
-        node.tell(raft -> furthest(raft, _ -> true).ifPresent(raft::handOver));
+        node.tell(raft -> furthest(raft).ifPresent(raft::handOver));
     }
 
-    private Optional<Integer> furthest(Raft raft, Predicate<Integer> eligible) {
+    private Optional<Integer> furthest(Raft raft) {
         return context.seats().others().stream()
-                .filter(seat -> eligible.test(seat) && raft.progress(seat).synced() > 0)
+                .filter(seat -> raft.progress(seat).synced() > 0)
                 .max(Comparator.comparingLong(
                                 (Integer seat) -> raft.progress(seat).synced())
                         .thenComparing(raft::wouldLead));
@@ -179,9 +179,9 @@ final class Leadership {
                         raft.wouldLead(context.placement().preferred())));
     }
 
-    /** A follower that is out of reach or set aside too is resting, so the lead never goes round. */
+    /** A follower that is out of reach or set aside too is resting, so the lead never goes round. One that is behind is passed over, since the group would stand still for it. */
     private boolean yieldToFit(RaftNode node, String why) {
-        Optional<Integer> successor = node.ask(raft -> favourite(raft).or(() -> furthest(raft, raft::wouldLead)));
+        Optional<Integer> successor = node.ask(this::favourite);
         successor.ifPresent(seat -> {
             node.tell(raft -> raft.handOver(seat));
             LOG.warn(

@@ -438,10 +438,13 @@ public final class Raft {
     }
 
     private void awaitLeader() {
-        standAt = local.now()
-                + (resting || local.witness
-                        ? Timing.ELECTION_MAX_MILLIS
-                        : random.nextInt(Timing.ELECTION_MIN_MILLIS, Timing.ELECTION_MAX_MILLIS));
+        standAt = local.now() + (resting || local.witness ? Timing.ELECTION_MAX_MILLIS : timeoutInTurn());
+    }
+
+    /** Each seat has its own part of the range, so that a silent leader has the same successor as one whose links close. */
+    private int timeoutInTurn() {
+        int part = (Timing.ELECTION_MAX_MILLIS - Timing.ELECTION_MIN_MILLIS) / local.members;
+        return Timing.ELECTION_MIN_MILLIS + turn(local.seat) * part + random.nextInt(1 + part / 2);
     }
 
     private int turn(int seat) {

@@ -57,7 +57,9 @@ final class Coordinators implements AutoCloseable {
     final List<Throwable> fatal = new CopyOnWriteArrayList<>();
     final List<Long> acknowledged = new CopyOnWriteArrayList<>();
     final List<Integer> outOfReach = new CopyOnWriteArrayList<>();
+    final List<Integer> setAside = new CopyOnWriteArrayList<>();
     final List<Integer> shunningFirst = new CopyOnWriteArrayList<>();
+    final Map<Integer, CompletableFuture<?>> stalledLogs = new ConcurrentHashMap<>();
     final Map<Integer, Load> loads = new ConcurrentHashMap<>();
     Credentials credentials;
 
@@ -129,7 +131,7 @@ final class Coordinators implements AutoCloseable {
                             witnessBytes == 0 ? first : Replica.Factory.onMajority(first),
                             checks,
                             () -> !outOfReach.contains(seat),
-                            () -> false,
+                            () -> setAside.contains(seat),
                             peer -> shunningFirst.contains(seat) && peer.equals(addresses.getFirst()),
                             false,
                             Packing.NONE,
@@ -144,7 +146,10 @@ final class Coordinators implements AutoCloseable {
                     holderBytes,
                     witnessBytes,
                     1000,
-                    LogFiles.Sync.DISK,
+                    channel -> {
+                        Optional.ofNullable(stalledLogs.get(seat)).ifPresent(CompletableFuture::join);
+                        LogFiles.Sync.DISK.force(channel);
+                    },
                     marks(seat),
                     (t, e) -> fatal.add(e));
             Address address = addresses.get(seat);

@@ -133,6 +133,27 @@ class LeadershipTest {
     }
 
     @Test
+    void aLeaderThatIsSetAsideDoesNotStopItsGroupForASuccessorThatIsBehind() throws IOException {
+        try (Coordinators cluster = Coordinators.running(root, 3)) {
+            await().until(() -> cluster.ledger(0).leading);
+            cluster.setAside.add(1);
+            cluster.stalledLogs.put(2, new CompletableFuture<>());
+            try {
+                cluster.append(20);
+                long term = cluster.status(0, 0).term();
+                await().during(Duration.ofMillis(Timing.ELECTION_MAX_MILLIS)).until(() -> true);
+                cluster.setAside.add(0);
+                await().during(Duration.ofMillis(2L * Timing.ELECTION_MAX_MILLIS))
+                        .failFast(() -> cluster.status(0, 0).term() != term)
+                        .until(() -> true);
+            } finally {
+                cluster.stalledLogs.remove(2).complete(null);
+            }
+            await().until(() -> cluster.ledger(2).leading);
+        }
+    }
+
+    @Test
     void aLeaderThatHearsNoRepliesStepsDownThoughAppendsKeepComing() throws IOException {
         try (Coordinators cluster = new Coordinators(root, 3, 1);
                 Relay toLeader = new Relay(cluster, 0)) {
