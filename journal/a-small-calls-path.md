@@ -44,7 +44,7 @@ Every sampled key was hurried all the way. What a level loses, it loses in the t
 | [`Repeated` was a fence](bugs/small-calls-behind-a-new-leader.md) in the lane to a new leader. | Waits of 8 to 15 s in the whole night, after moves to a slow machine | It waits in line, and is passed. | In `full-new-leader` the longest small call fell from 8.6 s or more to 1.0 to 1.2 s, in three seeds with this change alone taken out. |
 | A key lost its hurry when it was repeated to a new leader, which then put it among the claims that it lets out slowly. | Reading the code | A lone claim keeps a bit for it, and a leader in its grace keeps such claims apart. | None in the simulator, whose leaders have too few claims to put off. `HurryScenarioTest` shows it with 40,000. |
 | A night that a shard held back sent so little that it passed for a small run after a second. | In a stall of 9 s a worker sent up to 1,400 packets a second, in waves 2 s apart, against 470 at full speed. Its hub sent 7,000. We infer the cause. | A large run stays so while it has many calls under way. | Not measured. The simulator's night never fell that silent. |
-| Every open run had a part in every turn of every worker. | 5% of a scheduler in the whole night's profile, and a quarter of one that has only the analysts | A run that has had nothing on a worker for 100 ms gets a turn each 10 ms. | Not timed by itself. Those shares are its limit. |
+| Every open run had a part in every turn of every worker. | 5% of a scheduler in the whole night's profile, and a quarter of one that has only the analysts | A run that has had nothing on a worker for 100 ms gets a turn each 10 ms. | None shown, and those shares are its limit. On cores that others kept full, two schedulers took 3.07 and 3.09 s in 15 s with it, and 3.01 and 3.13 without, while the calls' rate varied twofold. |
 
 A slice finds every cycle, because one that is new has a new wait. Our first version also broke it there, but `RunScenarioTest` showed that it was then broken at another edge than where it had been entered. So a slice only looks, and a cycle sets off the whole search as before. A graph of up to 1,024 calls is always searched whole.
 
