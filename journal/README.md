@@ -57,6 +57,7 @@ The designs that these set aside are patches in commit b075b937, under `journal/
 | [one-machine-after-rows](one-machine-after-rows.md) | 14.8 µs a call against a goal of 7, the peer, and each thread's part | Yes |
 | [a-first-answer-refused](a-first-answer-refused.md) | A failure passes on no date to its caller | Fixed |
 | [what-is-left-of-a-call](what-is-left-of-a-call.md) | A worker's profile and roofline on separate machines. Five small changes save 0.6 µs, and no large cost is left. | Yes |
+| [the-schedulers-thread](the-schedulers-thread.md), [one-machine-beside-the-peer](one-machine-beside-the-peer.md) | A worker's socket has a thread of its own, and slots keep off the scheduler's cache lines. Twice the peer is out of reach, by each thread's part. | Yes |
 | [rows](rows.md) | Short calls are rows. They save half a microsecond, and parked threads are what is left. | Yes |
 | [sections](sections.md) | Hubs pass on lone keys unread, and entries are packed. | Yes |
 | [two-syncs](two-syncs.md), [verdicts](verdicts.md) | One synced mark is enough, and followers index on the leader's verdict. | Yes |
