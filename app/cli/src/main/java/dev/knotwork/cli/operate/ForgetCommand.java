@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,13 +131,18 @@ public final class ForgetCommand implements Callable<Integer> {
                 }
                 byLeader.put(ending.leader(), outcome.total());
                 Thread.sleep(SaltLease.LAPSES_WITHIN);
-                summarize(outcome, byLeader.values().stream().reduce(Step.NONE, Step::plus), ending.reason(), out);
+                summarize(outcome, byLeader.values(), ending.reason(), out);
                 return;
             }
         }
     }
 
-    private static void summarize(Forgetting.Outcome outcome, Step total, String obstacle, PrintWriter out) {
+    /** @param byLeader what each control leader last told. A lost one may have done more. */
+    static void summarize(Forgetting.Outcome outcome, Collection<Step> byLeader, String obstacle, PrintWriter out) {
+        Step total = byLeader.stream().reduce(Step.NONE, Step::plus);
+        if (byLeader.size() > 1) {
+            out.println("The control leader changed meanwhile, so it may have freed more than is counted here.");
+        }
         out.println("Forgot " + Units.count(total.results()) + " results (" + Units.bytes(total.resultBytes())
                 + ") saved before " + Instant.ofEpochMilli(outcome.before()) + ".");
         out.println("Freed " + Units.bytes(total.freedContentBytes()) + " of code, Refs and large values. Kept "
