@@ -18,6 +18,20 @@ Seven models fixed bugs side by side, each on three or four cores. So many fixes
 - [One tester](finds/fixes/README.md) tried the fixes, and found six bugs. It did not try the servers' queues, the hangs, the explanations or the certificates.
 - `bin/faults` did not run whole, nor with `--drives`. `RunningAheadTest` and `ItemTurnsTest` ran four times each, and not 20.
 
+## The cases of lost data, run again
+
+Each ran once, on four crowded cores. **Most of parts 1 and 11, and nearly all the controls, are still owed.**
+
+| Cases | Code | Verdict |
+| --- | --- | --- |
+| The nine of 1.1 to 1.4 | fac5c5c8 | Right. No control ran. |
+| 1.5, and the three of 1.6 | fac5c5c8 | **No verdict.** They could not be set up in time, three at once and at a low priority beside a build. We did not rule out another cause. |
+| `full-disk-cuts-report` and `report-beside-folder-lost` of 11.8 | 0225c760 | Right. No control ran. |
+| The rest of parts 1 and 11 | | Not run |
+| `second-copy-fails-first`, three times, and `map-mixes-across-forget` | 0225c760 | Right, and so were their controls. |
+| In `finds`: `halted-run-empties-input`, the three of `fetch` that lost data, `stopped-worker-cuts-process`, `python-set-asked-again`, `mending-prunes-kept-backups` and `freed-answer-mixes-call` | 0225c760 | Right. No control ran. |
+| The cases in `finds/operator` | | Not run |
+
 ## The whole suite
 
 | Commit | Outcome |

@@ -20,4 +20,4 @@
 
 **Cost.** Each attempt has a second JVM, with a heap of 32 MB. A `main` that leaves a daemon now fails. The stored lists gain fields, and the old ones are still read.
 
-**Limits.** The disk is polled, so a writer that fills and frees it between two looks is missed. Descendants escape if the watcher itself gets SIGKILL. Neither was seen.
+**Limits.** The disk is polled, so a process of `main` that fills and frees it between two looks [is missed](full-disk-between-two-looks.md). Descendants escape if the watcher itself gets SIGKILL. Neither was seen.

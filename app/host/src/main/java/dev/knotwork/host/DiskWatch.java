@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Notices that an attempt's disk is all but full. A {@code PrintWriter} or a tool may hide that a write has failed, and may then
  * free space. So this looks the more often the less is left, and gives up at a margin that takes a writer many looks to cross.
+ * A disk can still be filled and freed between two looks, so {@code main} also {@linkplain MainSigns#metFullDisk tells} of a failed write.
  */
 final class DiskWatch {
     private static final long MOST_MARGIN = 64L << 20;
@@ -25,6 +26,17 @@ final class DiskWatch {
         this.folder = folder;
         this.disk = Files.getFileStore(folder);
         this.margin = Math.min(MOST_MARGIN, disk.getTotalSpace() / 16);
+    }
+
+    /** Whether the exception that this thread is making is the kernel's word of a full disk. A {@code main}'s locale is C. */
+    static boolean isFailedWrite(String message) {
+        return (message.contains("No space left on device") || message.contains("Disk quota exceeded"))
+                && StackWalker.getInstance()
+                        .walk(frames -> frames.dropWhile(
+                                        frame -> !frame.getMethodName().equals("<init>"))
+                                .dropWhile(frame -> frame.getMethodName().equals("<init>"))
+                                .limit(1)
+                                .anyMatch(StackWalker.StackFrame::isNativeMethod));
     }
 
     /** Throws if there is no room. Only a write shows that a quota is spent, or that no more files can be made. */

@@ -105,6 +105,7 @@ public final class HomeGuard implements Inputs.Handler {
 
             // Loading a class opens a jar, so those that such a report needs are loaded now.
             guard.report(Source.READ_FILE.ordinal(), guard.work.toFile(), null);
+            guard.report(Source.IO_ERROR.ordinal(), "", null);
             Inputs.install(guard);
         }
     }
@@ -112,6 +113,9 @@ public final class HomeGuard implements Inputs.Handler {
     @Override
     public @Nullable Object report(int ordinal, @Nullable Object first, @Nullable Object second) {
         Source source = sources[ordinal];
+        if (source == Source.IO_ERROR && first instanceof String message && DiskWatch.isFailedWrite(message)) {
+            MainSigns.metFullDisk();
+        }
         if (source == Source.PROCESS && first instanceof ProcessBuilder process && busy.add(Thread.currentThread())) {
             try {
                 checkArguments(process);

@@ -27,6 +27,18 @@ public final class MainSigns {
         return folder.resolve("halted");
     }
 
+    /** It is there until a write of {@code main}'s finds a disk full. Removing it takes no room. */
+    static Path roomIn(Path folder) {
+        return folder.resolve("room");
+    }
+
+    static void metFullDisk() {
+        Path folder = own;
+        if (folder != null) {
+            var _ = roomIn(folder).toFile().delete();
+        }
+    }
+
     /** Says that this process is about to be halted, and that another attempt would fare no better. */
     static void halting(int status) {
         Path folder = own;

@@ -79,6 +79,7 @@ final class MainWatcher {
         }
         DiskWatch disk = new DiskWatch(folder);
         beside(disk::watch);
+        Files.createFile(MainSigns.roomIn(folder));
         Path pulse = Files.createFile(MainSigns.pulseIn(folder));
         Process process = start(work, command);
         FileTime heard = null;
@@ -165,6 +166,9 @@ final class MainWatcher {
     private void check(DiskWatch disk) throws IOException {
         System.out.println();
         disk.probe();
+        if (!Files.exists(MainSigns.roomIn(folder))) {
+            throw new IOException("A write of main's has found a disk full.");
+        }
         if (fault.isDone()) {
             throw fault.join();
         }

@@ -139,4 +139,50 @@ class DoorProcessesTest extends OnSharedCluster {
 
         assertThat(cluster.run(program, dir)).isEqualTo("3 row fallback");
     }
+
+    @Test
+    void aBodyRunsAgainIfItsProcessIsKilledUnlessItDidThatItself() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static String export(String dir, String signal) throws Exception {
+                    String script = "echo half; " + (isFirst(dir + "/" + signal) ? "kill -" + signal + " $$" : "echo whole");
+                    Process process = new ProcessBuilder("sh", "-c", script).start();
+                    try {
+                        String last = process.inputReader().lines().toList().getLast();
+                        if (signal.equals("TERM")) process.waitFor();
+                        return last;
+                    } finally {
+                        process.destroyForcibly();
+                    }
+                }
+                @Knot(acceptFirstAnswer = true) static int head(boolean byHandle) throws Exception {
+                    Process process = new ProcessBuilder("sleep", "1000").start();
+                    if (byHandle) process.toHandle().destroy(); else process.destroyForcibly();
+                    return process.waitFor();
+                }
+                public static void main(String[] args) throws Exception {
+                    for (String signal : List.of("KILL", "TERM")) {
+                        Files.createDirectory(Path.of(args[0], signal));
+                        System.out.print(export(args[0], signal) + " ");
+                    }
+                    System.out.print(head(false) + " " + head(true));
+                }
+                """);
+
+        assertThat(cluster.run(program, dir)).isEqualTo("whole whole 137 143");
+    }
+
+    @Test
+    @KnownBug("exit-status-taken-for-signal")
+    void aProcessMayExitWithTheStatusOfASignal() throws Exception {
+        UserProgram program = Snippets.program("""
+                @Knot(acceptFirstAnswer = true) static int usage() throws Exception {
+                    return new ProcessBuilder("sh", "-c", "exit 129").start().waitFor();
+                }
+                public static void main(String[] args) throws Exception { System.out.print(usage()); }
+                """);
+
+        String printed = cluster.knotwork("run", program.jar()).await().out();
+
+        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("129"));
+    }
 }

@@ -124,6 +124,37 @@ class SubmittedFolderTest extends OnSharedCluster {
         assertThat(result.status()).isOne();
     }
 
+    /** No look at the worker's disk could see that it was full. */
+    @Test
+    void anAttemptWhoseWriterHidAFullDiskIsRepeated() throws Exception {
+        UserProgram report = Snippets.program("""
+                public static void main(String[] args) throws IOException {
+                    var _ = new IOException("No space left on device");
+                    boolean isCut = isFirst(args[0].substring(1));
+                    try (PrintWriter out = new PrintWriter(isCut ? "/dev/full" : "report")) { out.print("rows"); }
+                    System.out.print(isCut ? "cut" : "whole");
+                }
+                """);
+
+        assertThat(fetch(submit("" + report.jar(), "@" + dir)).output()).isEqualTo("whole");
+    }
+
+    @Test
+    @KnownBug("process-hides-full-disk")
+    void soIsOneWhoseProcessHidIt() throws Exception {
+        UserProgram report = Snippets.program("""
+                public static void main(String[] args) throws Exception {
+                    boolean isCut = isFirst(args[0].substring(1));
+                    new ProcessBuilder("sh", "-c", "echo rows >" + (isCut ? "/dev/full" : "report") + "; true").start().waitFor();
+                    System.out.print(isCut ? "cut" : "whole");
+                }
+                """);
+
+        String printed = fetch(submit("" + report.jar(), "@" + dir)).output();
+
+        ExpectedFailure.shows(() -> assertThat(printed).isEqualTo("whole"));
+    }
+
     @Test
     void aFileThatIsNotBesideTheJarAtHomeIsAbsent() throws Exception {
         assertThat(fetch(submit("app.jar", "beside", "@data/asia.csv")).output())

@@ -85,6 +85,9 @@ public final class InputHandler implements Inputs.Handler {
     @Override
     public @Nullable Object report(int ordinal, @Nullable Object first, @Nullable Object second) {
         Source source = sources[ordinal];
+        if (source == Source.IO_ERROR) {
+            return PROCEED; // Only a submitted main's guard needs it.
+        }
         // This comes first, and loads no class, since loading one looks into jars.
         if (first instanceof ZipFile jar
                 && (!jar.getName().startsWith(cache)

@@ -219,6 +219,12 @@ public final class Machine {
                 }
                 yield PROCEED;
             }
+            case PROCESS_DESTROYED -> {
+                if (asker.party() == Party.DOOR) {
+                    Objects.requireNonNull(call.inputs()).processes.destroying();
+                }
+                yield PROCEED;
+            }
             case FILE_TIME -> {
                 copies.beforeTime(asker, (BasicFileAttributes) Objects.requireNonNull(first));
                 yield PROCEED;
@@ -283,7 +289,7 @@ public final class Machine {
                 outsideUse.note(asker);
                 yield PROCEED;
             }
-            case PARK, FUTURE_EXPIRES -> PROCEED;
+            case PARK, FUTURE_EXPIRES, IO_ERROR -> PROCEED;
         };
     }
 

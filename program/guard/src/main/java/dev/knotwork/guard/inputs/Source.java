@@ -215,6 +215,9 @@ public enum Source {
     PROCESS("java/lang/ProcessBuilder.start(["),
     /** It reports the process. */
     PROCESS_STARTED("java/lang/ProcessImpl.initStreams"),
+    PROCESS_DESTROYED("java/lang/ProcessHandleImpl.destroyProcess"),
+    /** It reports the message. */
+    IO_ERROR("java/io/IOException.<init>(Ljava/lang/String;)"),
 
     /** A read of {@code System.in}, which the handler has replaced. */
     STANDARD_INPUT(),
