@@ -22,3 +22,4 @@
 **Limit.** A client can agree with only one of two orders that have an answer each.
 
 **Tests.** `ClientOrdersTest.aClientAndARunThatRaceShareAFirstAnswerAndAnotherOrderHasItsOwn` and `aClientIsToldOfAnotherBuildsFirstAnswerForSuchATable`.
+The first let the body end after ten other calls of the client, and passed without the fix, since the client had not yet begun its own. It now waits 8 seconds for a second body. A slower machine can make it miss the bug, and cannot make it fail.

@@ -199,7 +199,6 @@ class ClientOrdersTest extends OnSharedCluster {
                     Probe.await(dir, "go");
                     return new Random().nextLong();
                 }
-                @Knot(acceptFirstAnswer = true) static long drawn(int number) { return new Random().nextLong(); }
                 @Knot(acceptFirstAnswer = true) static String listed(Set<Desk> desks) { return "" + desks.iterator().next().kind(); }
                 public static void main(String[] args) throws Exception {
                     Set<Desk> inRun = desks(Kind.EUR, Kind.USD), desks = desks(Kind.USD, Kind.EUR);
@@ -210,8 +209,8 @@ class ClientOrdersTest extends OnSharedCluster {
                     String dir = IO.readln();
                     try (Cluster cluster = Cluster.connect()) {
                         var answer = cluster.submit(() -> raced(dir, desks));
-                        // Each of these takes as many round trips as that call needs to begin a body of its own.
-                        for (int number : upTo(10)) cluster.call(() -> drawn(number));
+                        // Nothing shows that it has joined the other call, so it is given time to begin a body of its own.
+                        for (int i = 0; i < 80 && Probe.marks(dir, "asked") < 2; i++) Thread.sleep(100);
                         save(dir, "go", "");
                         System.out.print("EURUSD " + answer.get());
                     }
