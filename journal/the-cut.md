@@ -68,3 +68,11 @@ That rehearsal showed little else, since its eleven JVMs were still compiling.
 
 The changes gave `restarts` new histories, and seed 53 then broke the ten seconds. [Its causes](bugs/unheard-start.md) were older.
 The miss of 10.55 s in [the round of upkeep](upkeep-in-the-harness.md) was not reproduced, since the harness needs more cores than we had.
+
+`restarts` still misses on about one seed in a hundred: 224 of seeds 201 to 300, where a worker is the third to be lost in 8 s, and its call has a new holder after 3 s but no slot. It was not traced further.
+
+## Pauses
+
+`bin/faults --seed 350295 --faults pause-worker,pause-hub --seconds 60` ran once with these changes and once at fac5c5c8, on four cores, which are too few. **P4 and R1 broke in both:** 18 calls ran twice, against 20 before. The other promises held.
+With the changes, no node was lost and no lead moved under the load. The repeats that we read were all of parents, each on one worker and in another copy of the program. In the one that we followed, each began just after the last had ended.
+So the pauses may not be their cause, but that was not traced.
