@@ -20,7 +20,7 @@ Seven models fixed bugs side by side, each on three or four cores. So many fixes
 
 ## The cases of lost data, run again
 
-Each ran once, on four crowded cores. **Most of parts 1 and 11, and nearly all the controls, are still owed.**
+Each ran once, on four crowded cores. **Most of parts 1 and 11, and all their controls, are still owed.**
 
 | Cases | Code | Verdict |
 | --- | --- | --- |
@@ -29,7 +29,7 @@ Each ran once, on four crowded cores. **Most of parts 1 and 11, and nearly all t
 | `full-disk-cuts-report` and `report-beside-folder-lost` of 11.8 | 0225c760 | Right. No control ran. |
 | The rest of parts 1 and 11 | | Not run |
 | `second-copy-fails-first`, three times, and `map-mixes-across-forget` | 0225c760 | Right, and so were their controls. |
-| In `finds`: `halted-run-empties-input`, the three of `fetch` that lost data, `stopped-worker-cuts-process`, `python-set-asked-again`, `mending-prunes-kept-backups` and `freed-answer-mixes-call` | 0225c760 | Right. No control ran. |
+| In `finds`: `halted-run-empties-input`, the three of `fetch` that lost data, `stopped-worker-cuts-process`, `python-set-asked-again`, `mending-prunes-kept-backups` and `freed-answer-mixes-call` | 0225c760 | Right, and so were the controls of all but the last two, which did not run. |
 | The cases in `finds/operator` | | Not run |
 
 ## The whole suite
