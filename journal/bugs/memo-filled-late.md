@@ -17,4 +17,5 @@ It does not ask whether the supplier reads the changed field, nor whether the ca
 **Still open.** A `Cluster` client has no barrier, and no code of ours runs between its change and its own use of the supplier. To refuse every call that can fill an empty memoizer would stop the common client that shares one with its functions.
 
 **Later.** A client's call is refused if its own code [visibly changes the source](21.7-admitted-wrong-answers.md). That now follows parameters, results, fields, elements and what a lambda captures, through all the authors' methods (`ReachedChanges`, with three rows of `LateValuesTest`).
+The first version took the filling of an object's `@Cache` for a change, which a tester found by reading.
 We thought of counting any source that is handed to a library as changed. That would refuse the commonest form, a memoized calibration of a static table. So a change by a library, by reflection or through a second reference is still told only at `close`. The test that is expected to fail now uses reflection, and so does the row that checks the error at `close`.

@@ -15,6 +15,8 @@
 
 **Fix.** The system counts the libraries that it has unloaded (`Unloads`). If a program's library can call `dlclose` and that count moves, or one of the system's libraries turns up, the program's later results serve only the process that asked. If no listed class is seen to load native code, the caller sends no such id, and the call is refused with the class to list.
 
+**A mistake in the first version**, which a tester found by reading. It refused a program that lists any class and uses SQLite in a first answer. Only a load for a listed class is refused now. So a listed class that calls into what a first answer has loaded is still not followed.
+
 **Cost.** Such programs compute their results in each run. The count is the whole worker's, so another program's unloading can cause that too. A program whose listed class loads native code is loaded anew for each run, which most already were. Each result of a program that can call `dlclose` takes one more native call. None of this was timed.
 
-**Test.** `NativeLibrariesTest.oneThatItOpensAndClosesServesOnlyItsRun`. The plug-in under `/usr/lib` has none.
+**Test.** `NativeLibrariesTest.oneThatItOpensAndClosesServesOnlyItsRun`, and `oneThatOnlyAFirstAnswerUsesMayCloseOthers`. The plug-in under `/usr/lib` has none.

@@ -168,6 +168,32 @@ class NativeLibrariesTest extends OnSharedCluster {
     }
 
     @Test
+    void oneThatOnlyAFirstAnswerUsesMayCloseOthers() throws Exception {
+        Path model = build(dir, "probed", "int factor(void) { return 2; }");
+        Path library = build(
+                dir,
+                "door",
+                "#include <dlfcn.h>\nint Java_org_vendor_Db_query(void *jni, void *type) { return dlclose(dlopen(\""
+                        + model + "\", RTLD_NOW)); }",
+                "-ldl");
+        UserProgram vendor = UserProgram.ofSource("org.vendor.Db", """
+        package org.vendor;
+        public class Db {
+            static native int query();
+            public static int open(String library) { System.load(library); return query(); }
+        }
+        """);
+        UserProgram door = Snippets.program(vendor, """
+        static class Listed {}
+        @Knot(acceptFirstAnswer = true) static int read(String library) { return org.vendor.Db.open(library); }
+        @Knot static int total(String library) { return read(library) + 1; }
+        public static void main(String[] args) { System.out.print(total(args[0])); }
+        """).withResource("META-INF/knotwork/caches", "Main$Listed\n");
+
+        assertThat(cluster.run(door, library)).isEqualTo("1");
+    }
+
+    @Test
     void aRunDoesNotGetTheLibraryThatAnotherHasLoaded() throws Exception {
         assertThat(cluster.run(program, "jni", build(dir, "old", PRICER.replace("FACTOR", "2"))))
                 .isEqualTo("200");

@@ -63,8 +63,8 @@ final class NativeLibraries {
     /** Null until it has loaded a library that can open others. */
     private volatile @Nullable OpenedLibraries opened;
 
-    /** The class that has loaded that. */
-    private volatile String opener = "";
+    /** A class that has loaded one for a listed class. It is null if only first answers and trusted libraries have loaded any. */
+    private volatile @Nullable String opener;
 
     NativeLibraries(Machine machine, List<Library> classPath, boolean listsClasses) {
         this.machine = machine;
@@ -165,6 +165,8 @@ final class NativeLibraries {
                 && mayShapeResults(asker)
                 && Stream.concat(Stream.of(used), needed.stream()).anyMatch(OpenedLibraries::mayBeOpenedBy)) {
             opened = new OpenedLibraries();
+        }
+        if (asker.isListed()) {
             opener = asker.className();
         }
         OpenedLibraries libraries = opened;
@@ -214,13 +216,14 @@ final class NativeLibraries {
 
     /** Results cannot follow this library, so from now on they serve only the process that has asked for them. */
     private void keepToCaller(String library) {
-        if (!machine.environment.has(Environment.PROCESS)) {
+        if (machine.environment.has(Environment.PROCESS)) {
+            machine.note(Environment.PROCESS);
+        } else if (opener != null) {
             isBound = true;
             throw new KnotworkException("Native code that " + opener + " has loaded may have opened " + library
                     + ". A saved result would not follow a change of that. List that class in " + Classes.VOUCHED
                     + ", and each run computes its own results.");
         }
-        machine.note(Environment.PROCESS);
     }
 
     /** Returns whether the file is no resource. */

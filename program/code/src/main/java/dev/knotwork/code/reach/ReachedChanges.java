@@ -160,10 +160,14 @@ public final class ReachedChanges {
         }
 
         private boolean isState(FieldInsnNode written) {
-            FieldModel field =
-                    catalog.classes.isBundled(written.owner) ? catalog.classes.resolveField(symbolOf(written)) : null;
-            return (field == null || !catalog.classes.isCache(Symbol.of(field)))
+            return !isCache(written)
                     && !FieldUse.mayFillLazily(Objects.requireNonNull(catalog.classes.resolve(method)));
+        }
+
+        private boolean isCache(FieldInsnNode named) {
+            FieldModel field =
+                    catalog.classes.isBundled(named.owner) ? catalog.classes.resolveField(symbolOf(named)) : null;
+            return field != null && catalog.classes.isCache(Symbol.of(field));
         }
 
         /** Adds where the object comes from that lies so far down the stack before an instruction. */
@@ -175,7 +179,9 @@ public final class ReachedChanges {
                     roots.add(parameter.var);
                 } else if (maker.getOpcode() == GETSTATIC) {
                     roots.add(symbolOf((FieldInsnNode) maker));
-                } else if (maker.getOpcode() == GETFIELD || maker.getOpcode() == CHECKCAST) {
+                } else if (maker.getOpcode() == GETFIELD
+                        ? !isCache((FieldInsnNode) maker)
+                        : maker.getOpcode() == CHECKCAST) {
                     depths.add(1);
                 } else if (maker.getOpcode() == AALOAD) {
                     depths.add(2);
