@@ -25,3 +25,5 @@ It is evidence and no proof: an executable could put a name together from parts,
 An executable is searched once on each worker, with one run of `ldd`, and only if a variable differs.
 
 **What is left.** If a name suggests a secret and the authors' code does not have it, no digest is sent. When both sides have such a variable, a process or a library gets the worker's. A digest would let anybody who reads the store test guesses at a password, and to refuse would leave no way to give a library the worker's credentials.
+
+**Undone for a submitted `main`.** A tester, which was a model, found that Log4j and Typesafe Config copy all variables as they start, and that JNA runs `ldconfig`. Each such run failed. So there a listing, and a process that names no variable, get the worker's again. First answers keep the refusal. To apply it to the authors' own code alone has not been tried.

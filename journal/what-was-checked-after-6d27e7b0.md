@@ -41,3 +41,9 @@ Each ran once, on four crowded cores. **Most of parts 1 and 11, and all their co
 | With those two mended | No whole run. The linter and the classes near the changes were run. |
 
 A lesson: `ArchitectureTest`, `FrozenLevelsTest`, `ExpectedFailureTest` and `ManualTest` take seconds, and any change can break them. Run them before each merge.
+
+## Later
+
+At fac5c5c8 all 36 cases of part 21 were right, and 34 controls. The other two were the refusals above. At b901c4f6, 40 of part 12's 41 cases were right. `known-G6-cache-seen` differs in one probe of five, which was not looked into. Part 12's controls were not run.
+
+The README's program, two examples and 15 runs of the trial models ended well at b901c4f6 and at 6d27e7b0. In single cold runs on four cores, swaps took 20.1 s for 18.2, Var 14.1 for 13.4 and Cva 8.5 for 7.7. The rest were within 0.3 s, or quicker. A client's function runs three times only if it goes through a `Map.of` itself. A look-up, passing or returning one, and its callees, run once.

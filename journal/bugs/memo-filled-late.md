@@ -19,3 +19,5 @@ It does not ask whether the supplier reads the changed field, nor whether the ca
 **Later.** A client's call is refused if its own code [visibly changes the source](21.7-admitted-wrong-answers.md). That now follows parameters, results, fields, elements and what a lambda captures, through all the authors' methods (`ReachedChanges`, with three rows of `LateValuesTest`).
 The first version took the filling of an object's `@Cache` for a change, which a tester found by reading.
 We thought of counting any source that is handed to a library as changed. That would refuse the commonest form, a memoized calibration of a static table. So a change by a library, by reflection or through a second reference is still told only at `close`. The test that is expected to fail now uses reflection, and so does the row that checks the error at `close`.
+
+**Undone.** A tester, which was a model, then had two more sound clients refused by `ReachedChanges`: one whose interface has another implementation with a counter, and one that changes a clone on one branch. Twins through `Entry.setValue` and `forEach` were still wrong. So that analysis is gone, and its tests are as they were.

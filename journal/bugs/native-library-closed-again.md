@@ -20,3 +20,5 @@
 **Cost.** Such programs compute their results in each run. The count is the whole worker's, so another program's unloading can cause that too. A program whose listed class loads native code is loaded anew for each run, which most already were. Each result of a program that can call `dlclose` takes one more native call. None of this was timed.
 
 **Test.** `NativeLibrariesTest.oneThatItOpensAndClosesServesOnlyItsRun`, and `oneThatOnlyAFirstAnswerUsesMayCloseOthers`. The plug-in under `/usr/lib` has none.
+
+**The refusal is gone.** The tester then showed it after another program had drawn text on the worker. A caller that sends no id now gets results as it did before, so its plug-ins can still change unnoticed.

@@ -13,3 +13,5 @@
 [The design](../variables-that-are-not-sent.md) has the options, the cost and what is left.
 
 **Tests.** `DoorProcessesTest.norDoesOneThatReadsItByItself`, three in `SubmittedFolderTest`, and `ProcessReachTest`. The first replaces the test that was expected to fail.
+
+**Undone for a submitted `main`.** A tester, which was a model, found that Log4j and Typesafe Config copy all variables as they start, and that JNA runs `ldconfig`. Each such run failed. So there a listing, and a process that names no variable, get the worker's again. First answers keep the refusal. To apply it to the authors' own code alone has not been tried.

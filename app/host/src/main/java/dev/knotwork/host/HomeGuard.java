@@ -25,7 +25,9 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.AbstractMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -131,7 +133,7 @@ public final class HomeGuard implements Inputs.Handler {
                     if (first instanceof ProcessBuilder process) {
                         return lost.viewOf(process, this::checkVariable);
                     } else if (source == Source.VARIABLES) {
-                        return lost.view(this::checkVariable);
+                        return checked(System.getenv());
                     }
                     checkVariable(first);
                 }
@@ -169,7 +171,7 @@ public final class HomeGuard implements Inputs.Handler {
         CommandText.find(process, NAME_IN_SCRIPT)
                 .filter(name -> name.contains(".") || name.contains("/"))
                 .forEach(name -> checkNamed(base, name, name.endsWith("/")));
-        List<String> read = lost.readBy(process);
+        List<String> read = lost.namedBy(process).toList();
         if (!read.isEmpty() && isProgramAsking()) {
             fail(LostVariables.deedOf(read), LostVariables.remedyFor(read));
         }
@@ -200,9 +202,29 @@ public final class HomeGuard implements Inputs.Handler {
             fail(
                     "reads the environment variable " + name,
                     "You have set it, and this worker does not have the same. Pass the value as an argument or with"
-                            + " --property, or submit without it. Code that reads them all needs `env -u "
-                            + String.join(" -u ", lost.names()) + "`.");
+                            + " --property, or submit without it.");
         }
+    }
+
+    /** Look-ups are checked. A listing is not, since loggers and the like copy all variables at each start. */
+    private Map<String, String> checked(Map<String, String> variables) {
+        return new AbstractMap<>() {
+            @Override
+            public @Nullable String get(Object name) {
+                checkVariable(name);
+                return variables.get(name);
+            }
+
+            @Override
+            public boolean containsKey(Object name) {
+                return get(name) != null;
+            }
+
+            @Override
+            public Set<Entry<String, String>> entrySet() {
+                return variables.entrySet();
+            }
+        };
     }
 
     private static Use useOf(Source source, @Nullable Object how) {

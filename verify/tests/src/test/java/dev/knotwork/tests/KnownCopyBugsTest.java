@@ -33,7 +33,7 @@ class KnownCopyBugsTest extends OnSharedCluster {
         UserProgram program = program(UserProgram.library("guava"), """
                 static class Terms { static final int[] SPREAD = {20}; }
                 static final Supplier<Integer> OPENING = com.google.common.base.Suppliers.memoize(() -> Terms.SPREAD[0]);
-                static void widen(int[] spread) { java.lang.reflect.Array.setInt(spread, 0, 75); }
+                static void widen(int[] spread) { spread[0] = 75; }
 
                 @Knot static int offer() { return OPENING.get(); }
 

@@ -12,10 +12,7 @@ class LateValuesTest extends OnSharedCluster {
             OPENING.get() | spread = 75; | may be the first to work out Main.OPENING
             Fixed.OPENING | spread = 75; | may be the first to work out
             TABLED.get()  | TABLE[0] = 75; | may be the first to work out Main.TABLED
-            TABLED.get()  | set(TABLE);  | may be the first to work out Main.TABLED
-            TERMED.get()  | terms().legs.getFirst().widen(); | may be the first to work out Main.TERMED
-            TERMED.get()  | new Leg().widen(); set(new int[1]); terms().legs.size(); TERMS.rates.put(1, 1); | 20 closed
-            TABLED.get()  | java.lang.reflect.Array.setInt(TABLE, 0, 75); | worked out Main.TABLED after a call
+            TABLED.get()  | set(TABLE);  | worked out Main.TABLED after a call
             OPENING.get() | REPORT.add(1); | 20 closed
             Apart.OPENING | spread = 75; | 20 closed
             """)
@@ -27,11 +24,6 @@ class LateValuesTest extends OnSharedCluster {
                 static final Supplier<Integer> TABLED = com.google.common.base.Suppliers.memoize(() -> TABLE[0]);
                 static final List<Integer> REPORT = new ArrayList<>();
                 static void set(int[] table) { table[0] = 75; }
-                static class Leg { int spread = 20; void widen() { spread = 75; } }
-                static class Terms { @Cache final Map<Integer, Integer> rates = new HashMap<>(); final List<Leg> legs = List.of(new Leg()); }
-                static final Terms TERMS = new Terms();
-                static Terms terms() { return TERMS; }
-                static final Supplier<Integer> TERMED = com.google.common.base.Suppliers.memoize(() -> TERMS.legs.getFirst().spread);
                 static class Fixed { static final int OPENING = spread; }
                 static class Apart { static final int OPENING = Integer.parseInt("20"); }
 

@@ -56,7 +56,6 @@ class SubmittedFolderTest extends OnSharedCluster {
                         case "copied" -> new HashMap<>(System.getenv()).get("" + path);
                         case "builder" -> new ProcessBuilder().environment().get("" + path);
                         case "env" -> new ProcessBuilder("env").start().inputReader().lines().count();
-                        case "names" -> System.getenv().keySet().contains("" + path) + " " + new ProcessBuilder("uname").start().waitFor();
                         case "key" -> System.getenv("KEY_RATE");
                         case "echo" -> new ProcessBuilder("sh", "-c", "echo $" + path).start().inputReader().readLine();
                         case "function" -> { try { yield inFunction(); } catch (KnotworkException e) { e.printStackTrace(); yield ""; } }
@@ -180,7 +179,7 @@ class SubmittedFolderTest extends OnSharedCluster {
     }
 
     @ParameterizedTest
-    @CsvSource({"variable", "mapped", "echo", "function", "copied", "builder", "env"})
+    @CsvSource({"variable", "mapped", "echo", "function", "builder"})
     void aVariableThatOnlyTheSubmitterHasEndsTheRunThatReadsIt(String how) throws Exception {
         Command.Result result = runWith("TERM_SHOCK=25", how, "TERM_SHOCK");
 
@@ -189,8 +188,9 @@ class SubmittedFolderTest extends OnSharedCluster {
     }
 
     @Test
-    void whatCannotReadItGoesOn() throws Exception {
-        assertThat(runWith("TERM_SHOCK=25", "names", "TERM_SHOCK").output()).isEqualTo("true 0");
+    void aCopyOfAllVariablesAndAProcessThatNamesNoneGoOn() throws Exception {
+        runWith("TERM_SHOCK=25", "copied", "HOME").output();
+        runWith("TERM_SHOCK=25", "env", "x").output();
     }
 
     @Test

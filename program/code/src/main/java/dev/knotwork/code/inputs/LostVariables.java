@@ -52,6 +52,13 @@ public final class LostVariables {
                         .toList();
     }
 
+    /** Those that it would have inherited, and that its command or its scripts name. */
+    public Stream<String> namedBy(ProcessBuilder process) {
+        VariableView view = views.getIfPresent(process);
+        List<String> inherited = view == null ? names : view.lost();
+        return inherited.isEmpty() ? Stream.empty() : Variables.namedBy(process).filter(inherited::contains);
+    }
+
     /** Words for a start of a process that may read these. */
     public static String deedOf(List<String> read) {
         return "starts a process that may read the environment variable " + String.join(" or ", read);

@@ -4,7 +4,6 @@ import static dev.knotwork.code.inputs.InputHandler.PROCEED;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.knotwork.KnotworkException;
-import dev.knotwork.code.library.Classes;
 import dev.knotwork.code.library.Library;
 import dev.knotwork.code.settings.Environment;
 import dev.knotwork.guard.runtime.Scope;
@@ -62,9 +61,6 @@ final class NativeLibraries {
 
     /** Null until it has loaded a library that can open others. */
     private volatile @Nullable OpenedLibraries opened;
-
-    /** A class that has loaded one for a listed class. It is null if only first answers and trusted libraries have loaded any. */
-    private volatile @Nullable String opener;
 
     NativeLibraries(Machine machine, List<Library> classPath, boolean listsClasses) {
         this.machine = machine;
@@ -166,9 +162,7 @@ final class NativeLibraries {
                 && Stream.concat(Stream.of(used), needed.stream()).anyMatch(OpenedLibraries::mayBeOpenedBy)) {
             opened = new OpenedLibraries();
         }
-        if (asker.isListed()) {
-            opener = asker.className();
-        }
+
         OpenedLibraries libraries = opened;
         if (libraries != null) {
             Stream.concat(Stream.of(used), needed.stream()).forEach(libraries::add);
@@ -192,12 +186,12 @@ final class NativeLibraries {
     /** Takes in what native code has opened by itself, such as a vendor's plug-in. */
     private void followOpened(OpenedLibraries libraries) {
         if (libraries.mayHaveMissedOne()) {
-            keepToCaller("a library that it has closed again");
+            keepToCaller();
         }
         String size = OpenedLibraries.size();
         for (Path file : libraries.unlessSeen(size)) {
             if (OpenedLibraries.isOfTheSystem(file) && !NEEDED.containsKey("" + file.getFileName())) {
-                keepToCaller(file.toString());
+                keepToCaller();
                 continue;
             }
             String digest = NativeFiles.digestOf(file).orElse("");
@@ -214,15 +208,10 @@ final class NativeLibraries {
         libraries.seen(size);
     }
 
-    /** Results cannot follow this library, so from now on they serve only the process that has asked for them. */
-    private void keepToCaller(String library) {
+    /** Results cannot follow some library, so from now on they serve only the caller, if that has named its process. */
+    private void keepToCaller() {
         if (machine.environment.has(Environment.PROCESS)) {
             machine.note(Environment.PROCESS);
-        } else if (opener != null) {
-            isBound = true;
-            throw new KnotworkException("Native code that " + opener + " has loaded may have opened " + library
-                    + ". A saved result would not follow a change of that. List that class in " + Classes.VOUCHED
-                    + ", and each run computes its own results.");
         }
     }
 

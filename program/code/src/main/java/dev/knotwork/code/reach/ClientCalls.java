@@ -70,14 +70,6 @@ public final class ClientCalls {
                 .anyMatch(method -> test.test(method) && called().contains(Symbol.of(method)));
     }
 
-    /** All the methods of the authors' that they lead to. */
-    public synchronized Stream<MethodModel> ofAuthors() {
-        Set<Symbol> found = called();
-        return catalog.authored.stream()
-                .flatMap(type -> catalog.classes.methods(type).stream())
-                .filter(method -> found.contains(Symbol.of(method)));
-    }
-
     /** Whether those of the authors' go through a map, or have a set and go through any collection. */
     public boolean mayTraverseTables() {
         return includeAny(method -> uses(method, THROUGH_MAP))

@@ -79,7 +79,7 @@ public final class VisibleChanges extends SourceInterpreter {
     }
 
     /** How far down the stack lies the object that an instruction changes, or 0 if it changes none. */
-    static int depthOfTarget(AbstractInsnNode step) {
+    private static int depthOfTarget(AbstractInsnNode step) {
         if (step instanceof MethodInsnNode call
                 && MUTATORS.matcher(call.owner + "." + call.name).matches()) {
             return Type.getArgumentCount(call.desc) + (call.getOpcode() == INVOKESTATIC ? 0 : 1);

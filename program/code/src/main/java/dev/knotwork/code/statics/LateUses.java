@@ -7,21 +7,24 @@ import dev.knotwork.code.classfile.Symbol;
 import dev.knotwork.code.reach.Catalog;
 import dev.knotwork.code.reach.ClientCalls;
 import dev.knotwork.code.reach.FieldInitializer;
-import dev.knotwork.code.reach.ReachedChanges;
+import dev.knotwork.code.reach.VisibleChanges;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Refuses a client's call that may be the first to work out a static value, if the client's own code both uses that value and
- * changes what it comes of. No code of ours would run between that change and that use. Changes that the authors' code does not show
+ * changes what it comes of. No code of ours would run between that change and that use. Changes that one method does not show
  * are left to {@link LateValues}. Any thread may use it.
  */
 final class LateUses {
@@ -81,16 +84,32 @@ final class LateUses {
     }
 
     private List<Symbol> changedByClient() {
-        ReachedChanges changes = new ReachedChanges(catalog);
-        return clientCalls()
-                .ofAuthors()
-                .filter(method -> !method.methodName().equalsString(CLASS_INIT_NAME))
-                .flatMap(changes::by)
+        return catalog.authored.stream()
+                .sorted()
+                .flatMap(type -> methodsOf(type).stream()
+                        .filter(method -> !method.name.equals(CLASS_INIT_NAME))
+                        .flatMap(method -> changedBy(type, method)))
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Symbol> changedBy(String type, MethodNode method) {
+        List<Symbol> changed = VisibleChanges.in(type, method).stream()
+                .flatMap(change -> Stream.ofNullable(change.field()))
                 .flatMap(this::declared)
                 .filter(field -> !catalog.classes.isCache(field))
-                .distinct()
-                .sorted(Comparator.comparing(Symbol::label))
                 .toList();
+        Symbol changer = new Symbol(type, method.name, method.desc);
+        return !changed.isEmpty()
+                        && clientCalls().includeAny(each -> Symbol.of(each).equals(changer))
+                ? changed.stream()
+                : Stream.empty();
+    }
+
+    private List<MethodNode> methodsOf(String type) {
+        ClassNode node = new ClassNode();
+        new ClassReader(Objects.requireNonNull(catalog.classes.bytes(type))).accept(node, ClassReader.SKIP_DEBUG);
+        return node.methods;
     }
 
     private Stream<Symbol> declared(Symbol named) {

@@ -1,6 +1,5 @@
 package dev.knotwork.guard.inputs;
 
-import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.lang.classfile.ClassFile.ACC_TRANSIENT;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The report has the field that is asked for, if that is known, and those parts.
  */
 public final class CalendarPatch implements JdkPatch {
-    static final ClassDesc CALENDAR = ClassDesc.of("java.util.Calendar");
+    private static final ClassDesc CALENDAR = ClassDesc.of("java.util.Calendar");
     private static final String PARTS = "knotworkToday";
     private static final int ALL = Inputs.WHOLE_DAY | Inputs.TIME_OF_DAY;
     private static final MethodTypeDesc OF_PARTS_AND_FIELD = MethodTypeDesc.of(CD_int, CD_int, CD_int);
@@ -44,21 +43,15 @@ public final class CalendarPatch implements JdkPatch {
         };
         return switch (className) {
             case "java/util/Calendar" ->
-                methods.andThen(ClassTransform.endHandler(
-                        out -> out.withField(PARTS, CD_int, ACC_PUBLIC | ACC_TRANSIENT | ACC_SYNTHETIC)));
-            case "java/util/GregorianCalendar", "java/util/JapaneseImperialCalendar" -> methods;
+                methods.andThen(
+                        ClassTransform.endHandler(out -> out.withField(PARTS, CD_int, ACC_TRANSIENT | ACC_SYNTHETIC)));
+            case "java/util/GregorianCalendar" -> methods;
             default -> null;
         };
     }
 
     private static @Nullable CodeTransform editOf(String owner, MethodModel method) {
         String signature = method.methodName().stringValue() + method.methodType();
-        if (signature.startsWith("getNormalizedCalendar(")) {
-            return PatchCode.onEntry(code -> reportAny(code, Inputs.WHOLE_DAY)); // It may skip complete.
-        }
-        if (owner.equals("java/util/JapaneseImperialCalendar")) {
-            return null;
-        }
         if (owner.equals("java/util/GregorianCalendar")) {
             return switch (signature) {
                 case "<init>(Ljava/util/TimeZone;Ljava/util/Locale;)V" ->
@@ -137,10 +130,6 @@ public final class CalendarPatch implements JdkPatch {
         } else {
             code.with(element);
         }
-    }
-
-    static void setFromClock(CodeBuilder withCalendar) {
-        setParts(withCalendar, ALL);
     }
 
     private static void setParts(CodeBuilder withCalendar, int parts) {

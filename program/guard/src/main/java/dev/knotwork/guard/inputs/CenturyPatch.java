@@ -28,18 +28,12 @@ public final class CenturyPatch implements JdkPatch {
             return null;
         }
         return atReturn("parseAmbiguousDatesAsAfter(", code -> set(code, 0))
-                .andThen(atReturn("initializeDefaultCentury(", CenturyPatch::setFromClock))
+                .andThen(atReturn("initializeDefaultCentury(", code -> set(code, 1)))
                 .andThen(reporting("subParse(", START + "Year", Source.CENTURY))
                 .andThen(reporting("parse(", START, Source.CENTURY_START))
                 .andThen(reporting("get2DigitYearStart(", START, Source.CENTURY_START))
                 .andThen(ClassTransform.endHandler(
                         out -> out.withField(IS_CLOCKS, CD_boolean, ACC_TRANSIENT | ACC_SYNTHETIC)));
-    }
-
-    /** Its calendar stays at that start until the format is used. */
-    private static void setFromClock(CodeBuilder code) {
-        set(code, 1);
-        CalendarPatch.setFromClock(code.aload(0).getfield(FORMAT, "calendar", CalendarPatch.CALENDAR));
     }
 
     private static void set(CodeBuilder code, int value) {
