@@ -63,10 +63,11 @@ public sealed interface WorkMessage extends Message {
     /**
      * Up, from a hub to a new control leader: my workers have these calls of a job, so deal them to nobody else.
      *
+     * @param term that of the greeting. A member may lead again before this comes, and some calls be answered in between.
      * @param calls a bit for each, by its index
      */
     @Since(2)
-    record Dealt(long run, long job, byte[] calls) implements WorkMessage {}
+    record Dealt(long run, long term, long job, byte[] calls) implements WorkMessage {}
 
     /** Down: send up at most this many. It is answered with Tasks, perhaps empty, and then a new Demand. */
     record Give(long run, int count) implements WorkMessage {}

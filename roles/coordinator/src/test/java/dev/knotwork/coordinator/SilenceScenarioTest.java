@@ -13,6 +13,7 @@ import dev.knotwork.protocol.NodeMessage.Move;
 import dev.knotwork.protocol.Task;
 import dev.knotwork.protocol.Ticket;
 import dev.knotwork.protocol.WorkMessage.Answer;
+import dev.knotwork.protocol.WorkMessage.Dealt;
 import dev.knotwork.protocol.WorkMessage.Demand;
 import dev.knotwork.protocol.WorkMessage.Running;
 import dev.knotwork.protocol.WorkMessage.Tasks;
@@ -283,6 +284,16 @@ class SilenceScenarioTest extends Scenario {
         hubs.getFirst().kill();
         network.run(20);
         assertThat(stranger.takeTasks()).as("it knows whose they were").hasSizeGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void whatAHubHadInAnEarlierTermIsDealtAllTheSame() {
+        say(client, job(RUN, 0, 1, false));
+        Probe late = probe(COORDINATORS.getFirst(), new Hello(Hello.Role.HUB, "late", Hello.CONTROL));
+        say(late, new Dealt(RUN, 0, 0, new byte[] {1}));
+        want(first);
+
+        assertThat(first.takeTasks()).hasSize(1);
     }
 
     @Test

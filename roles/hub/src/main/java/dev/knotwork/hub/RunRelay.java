@@ -79,7 +79,8 @@ final class RunRelay {
     /** Starts afresh with a new control leader. The workers keep what they have. */
     void newLeader() {
         if (Level.inForce() >= 2) {
-            market.tellDealt(Objects.requireNonNull(control.leader()));
+            market.tellDealt(
+                    Objects.requireNonNull(control.leader()), control.greeting().term());
         }
         reported = new Demand(run, 0, 0, false, 0);
         received = 0;

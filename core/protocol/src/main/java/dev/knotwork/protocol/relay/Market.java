@@ -132,8 +132,8 @@ public final class Market {
     }
 
     /** Says which those are, to a node above that does not know. */
-    public void tellDealt(Link above) {
-        holdings.byJob().forEach((job, calls) -> above.send(new Dealt(run, job, calls.toByteArray()), 0));
+    public void tellDealt(Link above, long term) {
+        holdings.byJob().forEach((job, calls) -> above.send(new Dealt(run, term, job, calls.toByteArray()), 0));
     }
 
     /** Notes that a child has been sent a top-level call outside the market. */

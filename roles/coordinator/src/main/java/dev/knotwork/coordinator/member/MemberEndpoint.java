@@ -18,6 +18,7 @@ import dev.knotwork.protocol.NodeMessage.MemberMissed;
 import dev.knotwork.protocol.NodeMessage.Separate;
 import dev.knotwork.protocol.NodeMessage.StandBack;
 import dev.knotwork.protocol.Stripes;
+import dev.knotwork.protocol.WorkMessage.Dealt;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -138,7 +139,7 @@ public abstract class MemberEndpoint<L extends Endpoint> implements Endpoint {
             separateHubs.heard(link, word, hubs, loop.now());
         } else if (message instanceof StandBack) {
             separateHubs.standBack(loop.now());
-        } else if (leader != null) {
+        } else if (leader != null && !(message instanceof Dealt held && held.term() != term)) {
             leader.received(link, message);
         }
     }
