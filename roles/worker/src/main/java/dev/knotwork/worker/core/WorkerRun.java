@@ -214,7 +214,10 @@ final class WorkerRun {
 
     /** Comes in each turn, and when the control leader's word changes. Deep recursions wait for each hop, and have rules of their own. */
     void reviewDeal() {
-        dealing = deal.lasts(dealing && !chains.areUnderWay() && !lattice.isUnfolding(), tasks, outbox.now);
+        // On one machine no hub is short of time, and patience would only delay the last parents' results, level by
+        // level.
+        boolean mayLast = dealing && !outbox.local && !chains.areUnderWay() && !lattice.isUnfolding();
+        dealing = deal.lasts(mayLast, tasks, outbox.now);
     }
 
     /** Comes before the turn takes the slots' news. */

@@ -56,12 +56,17 @@ final class TestWorker implements Engine, Lane, Callee {
     private final List<Message> sent = new ArrayList<>();
 
     TestWorker() {
+        this(false);
+    }
+
+    /** @param local its cluster is on its own machine */
+    TestWorker(boolean local) {
         Hub hub = new Hub();
         Uplink uplink = new Uplink(hub, hub.hello(), List.of(new Address("hub", 1)), 1);
         uplink.tick(0);
         uplink.opened();
         budget.limit = 1 << 30;
-        outbox = new Outbox(uplink, 1, false);
+        outbox = new Outbox(uplink, 1, local);
         calls = new Calls(outbox, isolation());
         loans = new Loans(calls, outbox);
         run = new WorkerRun(1, this, calls, loans, outbox, budget);
