@@ -11,19 +11,24 @@ class KnownCycleBugsTest extends OnSharedCluster {
     @Test
     @KnownBug("12.10")
     void aCycleThatClosesThroughReflectionHasPlainJavasValues() throws Exception {
-        showsOtherThan("110 100", enteredFromBothEnds("byName(B.class, \"Y\")", "byName(A.class, \"X\")"));
+        UserProgram program = cycle("byName(B.class, \"Y\")", "byName(A.class, \"X\")");
+        assertThat(cluster.knotwork("run", program.jar(), "y").await().output()).isEqualTo("110");
+
+        showsOtherThan("110 100", cluster.knotwork("run", program.jar()));
     }
 
     @Test
     void oneThatClosesThroughAStoredObjectIsRefused() throws Exception {
-        Command.Result result = enteredFromBothEnds("read(OF_B)", "read(OF_A)").await();
+        UserProgram program = cycle("read(OF_B)", "read(OF_A)");
+        var _ = cluster.knotwork("run", program.jar(), "y").await();
+        Command.Result result = cluster.knotwork("run", program.jar()).await();
 
         assertThat(result.out()).isEmpty();
         assertThat(result.err()).contains("org.vendor.Rates$");
     }
 
-    /** An earlier run has entered it at the other end, or has been refused. */
-    private Command enteredFromBothEnds(String y, String x) throws Exception {
+    /** With an argument, it enters the library's cycle at the other end. */
+    private UserProgram cycle(String y, String x) throws Exception {
         UserProgram library = UserProgram.ofSource("org.vendor.Rates", """
                 package org.vendor;
                 public class Rates {
@@ -41,12 +46,10 @@ class KnownCycleBugsTest extends OnSharedCluster {
                     public static int y() { return B.Y; }
                 }
                 """.formatted(y, x));
-        UserProgram program = program(library, """
+        return program(library, """
                 @Knot static int x() { return org.vendor.Rates.x(); }
                 @Knot static int y() { return org.vendor.Rates.y(); }
                 public static void main(String[] args) { System.out.print(args.length > 0 ? y() : x() + " " + y()); }
                 """);
-        var _ = cluster.knotwork("run", program.jar(), "y").await();
-        return cluster.knotwork("run", program.jar());
     }
 }
