@@ -452,3 +452,66 @@ In the cut one remaining coordinator's disk stood still for 7 s, and later for 4
 
 Does that rate hold at full size, where a hub's sections are a third as thick and the slowest of 70 coordinators counts? What does the whole night take now, through the cut? The cluster is the sixth run's.
 Its 100 workers' machines can then carry 800 workers of one core, which says what [the end of dealing](the-end-of-dealing.md) and [less optimizing](one-core-workers.md) have gained, with no second cluster.
+
+## The fourteenth run, the whole night, at 9ac7b8f3
+
+**It took 209 s, against 315 before these changes, a goal of 180 and a limit of 84. The digest was right,** and so were the analysts' 7,256 answers. This is one run.
+
+**Part of that gain is the hosts'.** They took 0.5 to 2% of the cores, where they had taken 4 to 7%, and this seed had 2% fewer calls. We could not afford to alternate the builds at this size. On the same machines, the log's limit and the kept caches gave 12%.
+The four stripes of the thirteenth trial had hosts that took 3 to 5%, and made the same rate for each worker as this run.
+
+| Seconds | Million results a second | An analyst's median | p99 |
+| --- | --- | --- | --- |
+| The 10 before the night | | 182 ms | 302 ms |
+| 0 to 20 | 14 | 0.7 s | 2.0 s |
+| 20 to 58 | 24 | 0.8 s | 2.4 s |
+| 58 to 90, the cut | 15 | 1.4 s | 4.8 s, and 6.4 at most |
+| 90 to 125, after the heal | 17 | 1.2 s | 4.2 s |
+| 125 to 170 | 22 | 0.7 s | 2.3 s |
+| From 170 | 23 | 0.7 s | 2.7 s |
+
+The client waited at most 2.7 s for an answer, no call was refused, and 0.06% of the calls ran twice. The control lead moved once in the cut and once back.
+
+| Seconds until half, 90% and all had | Got under way | Done half of their work | Finished |
+| --- | --- | --- | --- |
+| 100 workers | 6, 6, 10 | 110, 124, 130 | 206, 206, 206 |
+| 25 hubs | 6, 6, 8 | 110, 124, 126 | 206, 206, 208 |
+| 70 coordinators | 6, 6, 6 | 112, 114, 116 | 206, 206, 208 |
+
+| Share of the cores' time | Workers | Hubs | Coordinators |
+| --- | --- | --- | --- |
+| Computing | 69% | 29% | 28% |
+| In the kernel, for packets and syncs | 5% | 30% | 32% |
+| Taken by the host | 0.5%, and up to 5% | 2%, and up to 7% | 2%, and up to 10% |
+| Idle | 26% | 39% | 36%, and 2% more while the disk works |
+
+There was no long tail. Slots were in calls for 66% of the time. From 125 s on, an idle slot lacked grants for two thirds of its time, and room in the budget for a quarter.
+
+### 800 workers of one core
+
+Each of the 100 machines then ran eight workers, each held to a core. The servers were two stripes, one of 8-core machines and one of 4, and 15 hubs. Both digests were right.
+
+| At COST 100 | Seconds | Efficiency | The same [at cb443608](800-workers-again.md), on 400 machines |
+| --- | --- | --- | --- |
+| 30 scenarios, on new workers | 35 | 36% | |
+| Then 120 | 84 | 60% | 50% |
+
+The slow end is gone. From 15 to 45 s no core idled, and of each the slot had 74%, the scheduler 12, the optimizer 4, and the tunnel 3. The rate was then 3.2 million a second, or 66% of the limit.
+Later the workers idled for 12% of the time, while claims gathered at the stripe of small machines. So **80% is out of reach even with perfect servers,** as long as a slot has only three quarters of its core.
+
+`bin/cache-classes` failed on 3 of the 197 machines, and on one in the eleventh run. Our script threw its output away, so the cause is not known. Those nodes ran without the cache. The cluster took 232 core-hours.
+
+## What stands in the way now
+
+This replaces the list above.
+
+| Goal | Reached | What stands in the way |
+| --- | --- | --- |
+| The night in 180 s | 209 s | At 24 million a second it would take 169 s. The start costs 8 s, the cut 12, the heal 9, and slower stretches and the end 11. The lost workers explain only 6 s of the cut. In it three coordinators do the work of five. |
+| Any higher rate | | All three kinds of machine are nearly full at 24 million. A worker has 1.2 idle cores of 8, a hub's one thread is 80% busy, and the fullest coordinator has 0.8 idle cores. No [profile](the-schedulers-thread.md) has a large cost left. |
+| Analysts' p99 of 250 ms | 2.4 s | The idle cluster's p99 is already 302 ms. Beside the night [a level takes 60 ms](a-small-calls-path.md), of which the log has 19 and the wires 16. It would take servers that are not full, and direct links. |
+| No wait over 5 s in the cut | 2.7 s for the night, and 6.4 for one analyst | See [the cut](the-cut.md). |
+| 80% on 800 workers | 60% | A quarter of each core goes to scheduling, compiling and packets. |
+| Twice the peer | [1.2 times](one-machine-beside-the-peer.md), before the idle end was fixed | That leaves 7.3 µs a call, and the servers and the worker take 12.5. |
+
+Two ideas would relieve all three kinds at once, and neither was tried. Leases on an argument would save most claims. A whole scenario for each worker would nearly halve the requests for curves, but needs twice as many calls accepted ahead.

@@ -41,3 +41,7 @@ By reading, `LibrariesOfVersionsTest` is as strict after 5e613cac. Its cycle giv
 - A `forget --first-answers` might free the note of a table's first order and keep its answer. Another order would then get that answer.
 - A plug-in that opens and closes a further plug-in may go unseen, since only the first library is searched for `dlclose`.
 - A submitted Spring Boot program may copy all variables, as Log4j does.
+
+## Afterwards
+
+The fixes behind `submit-refuses-log4j`, `week-format-refused` and `cache-refuses-client` were undone in 4ff18c54, so their bugs are open again. At 3f098d27 all four cases of sound programs passed, once each. The three wrong answers are open, and only the README's like cases have tests.

@@ -63,3 +63,7 @@ These are the existing tests and harness files that were changed from fac5c5c8 t
 - Since 4d6fbb81, a leader that the hubs do not reach stays if no follower is fit. That was not tried with slow disks.
 - Not tried: `finalize` under load, two stripes, a holder that lags by 256 MB to 1 GB beside a nearly full disk, a cycle among over 1,024 stalled calls, and a worker's full heap with socket threads.
 - The change to `Admission`, the order of `Repeated`, and the limits on entries and cold reads were read, and had only the records above.
+
+## Afterwards
+
+378b42f6 put the term in `Dealt`, and `stale-dealt-hangs` passed once at 3f098d27. `KnownCycleBugsTest` checks its first run again.
